@@ -1,5 +1,10 @@
 package dev.driftwood.cli.backup;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.io.UncheckedIOException;
+import java.io.OutputStream;
+import dev.driftwood.tooling.CommandException;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
@@ -39,14 +44,7 @@ final class Downloads {
             throws IOException, Unreadable {
         Path draft = storage.newDraft();
         try {
-            BodyHandler<byte[]> toDraft = reply -> reply.statusCode() == 200
-                    ? BodySubscribers.mapping(
-                            BodySubscribers.ofFile(
-                                    draft, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
-                            _ -> new byte[0])
-                    : BodySubscribers.ofByteArray();
-            Response response =
-                    read(node -> Nodes.forBytes(node, bytes).send("GET", target, BodyPublishers.noBody(), toDraft));
+Response response = read(node -> fetch(Nodes.forBytes(node, bytes), target, draft));
             if (Nodes.hasError(response, "no_such_version")) {
                 return Optional.empty();
             }
@@ -54,6 +52,35 @@ final class Downloads {
             return Optional.of(SavedFile.publish(storage, draft, nameForHash));
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    /** The HTTP library reports a failed write to the draft as it does a reply that was cut off, which would pass for damage. */
+    private static Response fetch(NodeClient node, String target, Path draft) {
+        var failedWrite = new AtomicReference<IOException>();
+        try (OutputStream out = Files.newOutputStream(draft)) {
+            Consumer<byte[]> write = bytes -> {
+                try {
+                    out.write(bytes);
+                } catch (IOException e) {
+                    failedWrite.set(e);
+                    throw new UncheckedIOException(e);
+                }
+            };
+            BodyHandler<byte[]> toDraft = reply -> reply.statusCode() == 200
+                    ? BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(write)), _ -> new byte[0])
+                    : BodySubscribers.ofByteArray();
+            try {
+                return node.send("GET", target, BodyPublishers.noBody(), toDraft);
+            } catch (NoReplyException e) {
+                IOException own = failedWrite.get();
+                if (own != null) {
+                    throw own;
+                }
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new CommandException("cannot write " + draft + ": " + e.getMessage());
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.driftwood.cli.backup;
 
+import java.nio.file.Files;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,7 +39,8 @@ class BackupRunTest implements MonotonicClock {
     /** Statuses, by the last part of a request's path. */
     private volatile Map<String, Integer> failures = Map.of();
 
-    private HttpServer node;
+    private volatile boolean isListed;
+private HttpServer node;
     private Backups backups;
 
     @BeforeEach
@@ -71,6 +75,23 @@ class BackupRunTest implements MonotonicClock {
 
             assertThatThrownBy(run::run).isInstanceOf(CommandException.class);
         }
+    }
+
+    @Test
+    void aFullDiskOfItsOwnIsNotBlamedOnTheCluster() throws IOException {
+        Storage roomy = backups.storage();
+        InvocationHandler withFullDrafts = (_, method, arguments) -> {
+            Object result = method.invoke(roomy, arguments);
+            if (method.getName().equals("newDraft") && isListed) {
+                Files.delete((Path) result);
+                Files.createSymbolicLink((Path) result, Path.of("/dev/full"));
+                isListed = false;
+            }
+            return result;
+        };
+        backups = new Backups((Storage) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, withFullDrafts));
+
+        assertThatThrownBy(begin()::run).isInstanceOf(CommandException.class).hasMessageContaining("No space left");
     }
 
     @Test
@@ -136,7 +157,8 @@ class BackupRunTest implements MonotonicClock {
                                 .toList()));
             default -> last;
         };
-        int status = failures.getOrDefault(last, 200);
+        if (last.equals("box")) { isListed = true; }
+int status = failures.getOrDefault(last, 200);
         try (exchange) {
             exchange.getResponseHeaders().add("Connection", "close");
             exchange.sendResponseHeaders(
