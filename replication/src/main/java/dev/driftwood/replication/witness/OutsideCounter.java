@@ -41,14 +41,28 @@ final class OutsideCounter implements AutoCloseable {
     /** Only the writer uses this. */
     private boolean hasWarned;
 
-    OutsideCounter(Path path, NodeId member) throws IOException {
+    OutsideCounter(Path path, NodeId member) {
         this.path = path;
         this.member = member;
         Matcher line = Pattern.compile(Pattern.quote(member.toString()) + " ([0-9]{18})\n")
-                .matcher(Files.exists(path) ? Files.readString(path, ISO_8859_1) : "");
+                .matcher(read(path));
         this.found = line.find() ? Long.parseLong(line.group(1)) : 0;
         this.otherMembers = line.replaceFirst("");
         writer.start();
+    }
+
+    /** One that cannot be read says no more than one that is missing. */
+    private static String read(Path path) {
+        try {
+            return Files.exists(path) ? Files.readString(path, ISO_8859_1) : "";
+        } catch (IOException e) {
+            warn("read", path, e);
+            return "";
+        }
+    }
+
+    private static void warn(String verb, Path path, IOException failure) {
+        log.warn("Cannot {} {}, which shows when the data's disk is put back from an image: {}", verb, path, failure.toString());
     }
 
     /** What an earlier process noted for this member, or 0. */
@@ -82,10 +96,7 @@ final class OutsideCounter implements AutoCloseable {
         } catch (IOException e) {
             if (!hasWarned && !Thread.currentThread().isInterrupted()) {
                 hasWarned = true;
-                log.warn(
-                        "Cannot write {}, which shows when the data's disk is put back from an image: {}",
-                        path,
-                        e.toString());
+                warn("write", path, e);
             }
         }
     }
