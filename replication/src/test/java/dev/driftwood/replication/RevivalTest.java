@@ -1,5 +1,7 @@
 package dev.driftwood.replication;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -72,6 +74,45 @@ class RevivalTest {
             cluster.settle();
             assertThat(leader.items()).containsExactly("kept", "later");
         }
+    }
+
+    @Test
+    void bannedDisksThatReturnTogetherAskForThemselves() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            List<Node> banned = banAllButTheFirst(cluster);
+
+            for (Node node : banned) {
+                node.start(transport -> transport.refuseCallsFrom(cluster.node(0).id()::equals));
+            }
+
+            await().atMost(TestCluster.PATIENCE).until(() -> banned.stream().anyMatch(Node::hasRetired));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Two banned disks serve old data while they reach nobody else", with = "what they serve")
+    void bannedDisksThatReachOnlyEachOtherServeNothingOld() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            List<Node> banned = banAllButTheFirst(cluster);
+            cluster.node(0).stop();
+
+            for (Node node : banned) {
+                node.start();
+            }
+
+            assertThat(catchThrowable(banned.getFirst()::items)).as("what they serve").isInstanceOf(NotApplied.class);
+        }
+    }
+
+    private static List<Node> banAllButTheFirst(TestCluster cluster) throws GroupFailure {
+        cluster.settle();
+        cluster.node(0).save("old");
+        List<Node> others = List.of(cluster.node(1), cluster.node(2));
+        cluster.runUntil(() -> others.stream().allMatch(node -> node.localItems().contains("old") && node.witnesses().size() == 2));
+        others.forEach(Node::stop);
+        assertThat(cluster.node(0).revive("n1", "n2")).containsExactly(TestCluster.SHARD);
+        cluster.node(0).save("new");
+        return others;
     }
 
     /** The two that are given up were only cut off, and have had more elections than the survivor knows of. */

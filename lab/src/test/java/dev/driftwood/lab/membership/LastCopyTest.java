@@ -50,6 +50,29 @@ class LastCopyTest {
         }
     }
 
+    /** They keep their connections, and the survivor's map no longer has their addresses. */
+    @Test
+    void nodesThatWereGivenUpWhilePausedJoinAsNewMembers() {
+        LocalCluster cluster = LAB.start(ClusterSpec.of(3, 0));
+        LabNode survivor = cluster.node("s0");
+        List<LabNode> others = List.of(cluster.node("s1"), cluster.node("s2"));
+        var client = survivor.client();
+        Retrying.untilOk(Operator.PATIENCE, () -> client.createBucket("last"));
+        Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/key", "old"));
+        new Operator(survivor).awaitSettledOn("s0", "s1", "s2");
+        others.forEach(LabNode::pause);
+        Retrying.untilOk(Operator.PATIENCE, () -> client.send("POST", "/v1/nodes/s1,s2/gone"));
+        Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/key", "new"));
+        await().atMost(Operator.PATIENCE).untilAsserted(() -> assertThat(survivor.log()).contains("Forgot s1", "Forgot s2"));
+
+        others.forEach(LabNode::resume);
+
+        for (LabNode node : others) {
+            await().atMost(Operator.PATIENCE).until(() -> node.log().contains("given it up for good"));
+            assertThat(Retrying.untilOk(Operator.PATIENCE, () -> node.client().get("last/key")).text()).isEqualTo("new");
+        }
+    }
+
     /** The two that are given up have a later write and a later map. */
     @Test
     void disksThatWereGivenUpJoinAsNewMembersIfTheyTurnUp() throws IOException {

@@ -1,5 +1,6 @@
 package dev.driftwood.net.transport;
 
+import java.util.function.BiPredicate;
 import com.google.protobuf.MessageLite;
 import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.base.Budget;
@@ -49,7 +50,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
     private final InboundRpcQueue inboundRpcQueue = new InboundRpcQueue(threads, System::nanoTime);
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
-    private volatile Predicate<NodeId> isRefused = _ -> false;
+    private volatile BiPredicate<Handshake.Party, Rpc<?, ?>> isRefused = (_, _) -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
 
     RpcHandlerRegistry(long inboundBytes, MeterRegistry metrics) {
@@ -77,13 +78,13 @@ final class RpcHandlerRegistry implements AutoCloseable {
         }
     }
 
-    void refuseCallsFrom(Predicate<NodeId> isRefused) {
+    void refuseCallsFrom(BiPredicate<Handshake.Party, Rpc<?, ?>> isRefused) {
         this.isRefused = isRefused;
     }
 
-    void checkIsWelcome(NodeId caller) throws CallFailed.Refused {
-        if (isRefused.test(caller)) {
-            throw new CallFailed.Refused(caller + " is banned from this cluster");
+    void checkIsWelcome(Handshake.Party caller, Rpc<?, ?> rpc) throws CallFailed.Refused {
+        if (isRefused.test(caller, rpc)) {
+            throw new CallFailed.Refused(caller.node() + " is banned from this cluster");
         }
     }
 

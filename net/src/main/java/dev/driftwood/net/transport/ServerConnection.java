@@ -48,7 +48,7 @@ final class ServerConnection extends PeerConnection {
         try {
             var service = services.named(head.getRpc());
             markAs(service.rpc().lane());
-            services.checkIsWelcome(caller.node());
+            services.checkIsWelcome(caller, service.rpc());
             var room = services.admit(service.rpc(), bodyBytes(head));
             var deadline = Deadline.after(Duration.ofNanos(head.getTimeoutNanos()));
             var from = new RpcCaller(caller.node(), caller.address(), deadline);

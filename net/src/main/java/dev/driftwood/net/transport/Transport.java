@@ -1,5 +1,6 @@
 package dev.driftwood.net.transport;
 
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.MessageLite;
@@ -148,9 +149,19 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    /** Refuses every call from the peers that {@code isRefused} picks. It runs on the event loop, and must not block. */
-    public void refuseCallsFrom(Predicate<NodeId> isRefused) {
-        services.refuseCallsFrom(isRefused);
+    /**
+     * Refuses the calls of the peers that {@code isRefused} picks. It runs on the event loop, and must not block. Such a peer can be
+     * called back, even if the directory has dropped it since it dialled.
+     */
+    public void refuseCallsFrom(Predicate<NodeId> isRefused, Rpc<?, ?>... except) {
+        List<Rpc<?, ?>> open = List.of(except);
+        services.refuseCallsFrom((caller, rpc) -> {
+            if (!isRefused.test(caller.node())) {
+                return false;
+            }
+            meet(caller);
+            return !open.contains(rpc);
+        });
     }
 
     /** A call to this node itself runs the handler on the caller's thread, and so relies on it to mind the deadline. */

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.witness.BanCheck;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.driftwood.base.ChecksummedFile;
@@ -71,7 +72,8 @@ public final class RevivalService {
         this.file = new ChecksummedFile(host.identity().dataDir().resolve("revival"), FORMAT);
         adopt(RevivalRecord.parseFrom(file.read().orElse(new byte[0])));
         file.mend();
-        host.transport().refuseCallsFrom(this::turnsAway);
+        host.transport().refuseCallsFrom(this::turnsAway, BanCheck.IS_BANNED);
+        host.transport().serve(BanCheck.IS_BANNED, (_, caller) -> BoolValue.of(banned.contains(caller.node())));
     }
 
     public Set<NodeId> banned() {

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.revival;
 
+import dev.driftwood.replication.witness.BanCheck;
 import static java.util.stream.Collectors.toSet;
 
 import dev.driftwood.base.Deadline;
@@ -31,7 +32,7 @@ import java.util.function.Predicate;
  * @param present where each node answered. Some may have yet to join
  */
 record RevivalParticipants(ClusterMap map, Map<NodeId, Address> present, Set<NodeId> banned) {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration TIMEOUT = BanCheck.LONGEST_UNNOTICED_PAUSE;
 
     /**
      * @param gone the names, or the whole ids, of the members that an operator has given up

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.witness;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
@@ -43,6 +44,7 @@ public final class Witnesses implements AutoCloseable {
     private final RealWitnessEnvironment node;
     private final WitnessProtocol protocol;
     private final RefusedPeers refusedPeers;
+private final BanCheck banCheck;
     private final PeriodicTask watch = new PeriodicTask("witness-wait", WATCH_INTERVAL, this::attendToWait);
 
     // Only the periodic task's thread uses these two.
@@ -51,9 +53,9 @@ public final class Witnesses implements AutoCloseable {
 
     /** Starts serving as a witness of others. {@code replicas} gives the progress of those that are running. */
     public Witnesses(
-            Identity identity, Transport transport, MapCache maps, Settings settings, Supplier<List<Progress>> replicas)
-            throws IOException {
+            Identity identity, Transport transport, MapCache maps, Settings settings, Supplier<List<Progress>> replicas, MonotonicClock clock) throws IOException {
         this.identity = identity;
+this.banCheck = BanCheck.of(identity, transport, maps, clock);
         this.refusedPeers = transport.refusedPeers();
         this.node = new RealWitnessEnvironment(identity, transport, maps, settings, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
@@ -70,6 +72,7 @@ public final class Witnesses implements AutoCloseable {
 
     /** Has the disk checked and then vouched for, in the background, given what was found on it. */
     public void start(List<Progress> found) {
+banCheck.start();
         if (identity.isNew()) {
             protocol.startWithNewDisk();
         } else if (Files.exists(lapseMark()) && !protocol.holdsAVote()) {
@@ -102,7 +105,7 @@ public final class Witnesses implements AutoCloseable {
     }
 
     public boolean awaitConfirmed(long round, Deadline deadline) {
-        return TimeoutScheduler.awaitUntil(() -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline);
+        return TimeoutScheduler.awaitUntil(() -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline) && awaitWelcome(deadline);
     }
 
     /** Has a round tell of it, so that a later wait is shorter. */
@@ -125,11 +128,20 @@ public final class Witnesses implements AutoCloseable {
     }
 
     public boolean isVouchedFor() {
-        return protocol.isVouchedFor() && node.isOpen();
+        return protocol.isVouchedFor() && isWelcome();
     }
 
     public boolean isOnlyCopy(Set<NodeId> asked) {
-        return protocol.isOnlyCopy(asked) && node.isOpen();
+        return protocol.isOnlyCopy(asked) && isWelcome();
+    }
+
+    private boolean isWelcome() {
+        return banCheck.hasPassed() && node.isOpen();
+    }
+
+    private boolean awaitWelcome(Deadline deadline) {
+        deadline.await(banCheck::hasPassed);
+        return isWelcome();
     }
 
     /** It waits a little for a round, as is needed after a pause. */
@@ -138,8 +150,8 @@ public final class Witnesses implements AutoCloseable {
             return true;
         }
         reportSoon();
-        return TimeoutScheduler.awaitUntil(
-                this::isVouchedFor, protocol::nextConfirmation, Deadline.after(LONGEST_WAIT_FOR_A_ROUND));
+        Deadline deadline = Deadline.after(LONGEST_WAIT_FOR_A_ROUND);
+        return TimeoutScheduler.awaitUntil(protocol::isVouchedFor, protocol::nextConfirmation, deadline) && awaitWelcome(deadline);
     }
 
     public boolean needsWitnesses() {
@@ -213,6 +225,7 @@ public final class Witnesses implements AutoCloseable {
     public void close() {
         node.close();
         watch.close();
+banCheck.close();
     }
 
     String adviceOn(WitnessWait wait) {

@@ -1,0 +1,91 @@
+package dev.driftwood.replication.witness;
+
+import java.util.function.Consumer;
+import java.util.List;
+import java.time.Duration;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.driftwood.net.transport.ParallelPeerQuery;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Rpc;
+/**
+ * Holds back a member that has just started or been paused, until it has asked whether a revival has banned it meanwhile. Thread-safe.
+ *
+ * <p>Its witnesses' quorum cannot tell it that, since banned members may be a quorum for each other. So it waits for all of its
+ * neighbours, but only briefly: a majority has to serve while the others are down.
+ */
+public final class BanCheck implements AutoCloseable {
+    /** The only call that a banned member may make. */
+    public static final Rpc<Empty, BoolValue> IS_BANNED =
+            Rpc.of("revival.is-banned", TrafficClass.CONSENSUS, Empty.parser(), BoolValue.parser());
+
+    /** A revival waits at least this long for a member that is merely silent. */
+    public static final Duration LONGEST_UNNOTICED_PAUSE = WitnessProtocol.LEASE;
+
+    private static final Duration INTERVAL = LONGEST_UNNOTICED_PAUSE.dividedBy(4);
+    private static final Duration TIMEOUT = LONGEST_UNNOTICED_PAUSE.dividedBy(2);
+
+    private final MonotonicClock clock;
+    private final Consumer<Deadline> inquiry;
+    private final PeriodicTask task = new PeriodicTask("ban-check", INTERVAL, this::run);
+    private volatile Deadline passedUntil;
+
+    /** @param inquiry retires the member if it is banned */
+    BanCheck(MonotonicClock clock, Consumer<Deadline> inquiry) {
+        this.clock = clock;
+        this.inquiry = inquiry;
+        passedUntil = Deadline.after(clock, Duration.ZERO);
+    }
+
+    static BanCheck of(Identity identity, Transport transport, MapCache maps, MonotonicClock clock) {
+        return new BanCheck(clock, deadline -> {
+            List<Address> neighbours = maps.current().neighboursOf(identity.id()).stream().map(Member::address).distinct().toList();
+            if (ParallelPeerQuery.<Address, Boolean>of(neighbours, neighbour -> ask(transport, neighbour, deadline))
+                    .await(answers -> answers.containsValue(true), deadline)
+                    .containsValue(true)) {
+                identity.retire("a revival has given it up for good");
+            }
+        });
+    }
+
+    private static boolean ask(Transport transport, Address neighbour, Deadline deadline) throws CallFailed {
+        try {
+            return transport.call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline).getValue();
+        } catch (CallFailed _) {
+            // The neighbour may have closed the connection during the pause.
+            var _ = deadline.pause(Transport.REDIAL_PAUSE);
+            return transport.call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline).getValue();
+        }
+    }
+
+    void start() {
+        task.start();
+    }
+
+    boolean hasPassed() {
+        return !passedUntil.hasPassed();
+    }
+
+    void run() {
+        Deadline next = Deadline.after(clock, LONGEST_UNNOTICED_PAUSE);
+        if (!hasPassed()) {
+            inquiry.accept(Deadline.after(clock, TIMEOUT));
+            task.wake();
+        }
+        passedUntil = next;
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+}

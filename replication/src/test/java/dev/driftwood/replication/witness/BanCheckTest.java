@@ -1,0 +1,30 @@
+package dev.driftwood.replication.witness;
+
+import java.time.Duration;
+import dev.driftwood.base.VirtualClock;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class BanCheckTest {
+    private final VirtualClock clock = new VirtualClock(0);
+    private int inquiries;
+    private final BanCheck check = new BanCheck(clock, _ -> inquire());
+
+    @Test
+    void aMemberIsHeldBackUntilItHasAskedAfterItsStartAndAfterEachPause() {
+        for (int pauses = 0; pauses < 3; pauses++) {
+            assertThat(check.hasPassed()).isFalse();
+            for (int seconds = 0; seconds < 10; seconds++) {
+                check.run();
+                clock.sleep(Duration.ofSeconds(1));
+                assertThat(check.hasPassed()).isTrue();
+            }
+            assertThat(inquiries).isEqualTo(pauses + 1);
+            clock.sleep(BanCheck.LONGEST_UNNOTICED_PAUSE);
+        }
+    }
+
+    private void inquire() {
+        assertThat(check.hasPassed()).as("while it asks").isFalse();
+        inquiries++;
+    }
+}
