@@ -1,5 +1,6 @@
 package dev.driftwood.replication;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,9 @@ final class Lists implements ReplicatedMachine {
     private static final ByteString LENGTH = ByteString.copyFromUtf8("length");
     private static final ByteString ITEMS = ByteString.copyFromUtf8("item/");
 
-    /** A query that answers with the list's length. Any other gets the items, without their padding. */
+    private static final String SECOND_ITEM = "item/000000002";
+
+/** A query that answers with the list's length. Any other gets the items, without their padding. */
     static final ByteString HOW_LONG = LENGTH;
 
     /** An item that stands for the first one, which is read for it. */
@@ -24,6 +27,12 @@ final class Lists implements ReplicatedMachine {
     @Override
     public boolean mayWaitForCompany(ByteString item) {
         return true;
+    }
+
+    /** The second item stands for a value that may change with any command. */
+    @Override
+    public Optional<List<ByteString>> keysIdentifying(ByteString key) {
+        return Optional.of(key.toStringUtf8().equals(SECOND_ITEM) ? List.of(LENGTH) : List.of());
     }
 
     /** Returns the list's new length. */

@@ -1,5 +1,6 @@
 package dev.driftwood.replication;
 
+import dev.driftwood.replication.replica.Gates;
 import static dev.driftwood.replication.TestCluster.PATIENCE;
 import static dev.driftwood.replication.TestCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,18 +89,15 @@ class RetiredCopiesTest {
     }
 
     @Test
-    void aDamagedCopyIsPassedOverThoughItsLogIsTheLongest() throws Exception {
+    void aDamagedCopyIsPassedOverIfItsLostValueMayHaveChangedSinceTheSoundOne() throws Exception {
         var saved = new SavedItems(cluster, 3);
-        String item = saved.add(1, 2000).getFirst();
+        String item = saved.add(2, 2000).getLast();
         saved.dropFromLogs();
         Damage.removeParity(a);
         Damage.removeParity(b);
         c.stop();
         a.save("only in the damaged copies");
-        cluster.close();
-        for (Node node : List.of(a, b)) {
-            Damage.find(node, ".*blob", item.substring(0, 12)).flip();
-        }
+        stopAndDamage(item);
         cluster.retire(a, b, c);
 
         assertThat(revive()).containsExactly(SHARD);
@@ -128,12 +126,24 @@ class RetiredCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A revival prefers a sound copy of any age to one that is badly damaged",
-            with = "the items that are left")
-    void aDamagedCopyIsPreferredToASoundOneThatLacksFarMore() throws Exception {
+    void aDamagedCopyGetsItsLostValuesFromASoundOneThatLacksFarMore() throws Exception {
+        String item = reviveWithDamageInItem(1);
+
+        Node heir = holderOf(SHARD);
+        cluster.want(heir, heir.equals(a) ? b : a, c);
+        cluster.runUntil(() -> c.localItems().containsAll(List.of(item, "only in the damaged copies")));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A revival prefers a sound copy of any age to one that it cannot salvage", with = "the items that are left")
+    void aCopyThatCannotBeSalvagedStillGivesItsLaterWrites() throws Exception {
+        var _ = reviveWithDamageInItem(2);
+    }
+
+    /** Returns that item. */
+    private String reviveWithDamageInItem(int number) throws Exception {
         var saved = new SavedItems(cluster, 3);
-        String item = saved.add(1, 2000).getFirst();
+        String item = saved.add(number, 2000).getLast();
         saved.dropFromLogs();
         Damage.removeParity(a);
         Damage.removeParity(b);
@@ -142,15 +152,13 @@ class RetiredCopiesTest {
             a.save("only in the damaged copies");
         }
         int length = a.length();
-        cluster.close();
-        for (Node node : List.of(a, b)) {
-            Damage.find(node, ".*blob", item.substring(0, 12)).flip();
-        }
+        stopAndDamage(item);
         cluster.retire(a, b, c);
 
         assertThat(revive()).containsExactly(SHARD);
 
         assertThat(holderOf(SHARD).length()).as("the items that are left").isEqualTo(length);
+        return item;
     }
 
     @Test
@@ -328,6 +336,19 @@ class RetiredCopiesTest {
         assertThat(revive()).containsExactly(SHARD);
 
         assertThat(a.items()).containsOnly("first");
+    }
+
+    /** In the first two nodes, whose states then have all that was saved. */
+    private void stopAndDamage(String item) throws Exception {
+        List<String> saved = a.items();
+        for (Node node : List.of(a, b)) {
+            cluster.runUntil(() -> node.localItems().size() == saved.size());
+            Gates.flush(node.replica().orElseThrow());
+        }
+        cluster.close();
+        for (Node node : List.of(a, b)) {
+            Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        }
     }
 
     /** The copy has all that has been saved. */

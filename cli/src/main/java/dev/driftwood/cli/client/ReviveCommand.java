@@ -136,7 +136,7 @@ public final class ReviveCommand implements Runnable {
                     copy.path("node").asText(),
                     copy.path("last_entry").asText(),
                     copy.path("is_used").asBoolean()
-                            ? "It is used, since no sound copy is left."
+                            ? "It is used, since no sound copy has as much."
                             : "It is passed over, and kept.");
         }
         if (!plan.path("banned").isEmpty()) {

@@ -75,8 +75,13 @@ final class ReplicaMender implements AutoCloseable {
         this.replicas = replicas;
         this.clock = clock;
         this.guard = guard;
-        scratch = host.identity().stateDir().resolve("mending");
+        scratch = scratchOf(host);
         lender = new CopyLender(host, scratch, clock);
+    }
+
+    /** It is emptied at each start. */
+    static Path scratchOf(ReplicaHost host) {
+        return host.identity().stateDir().resolve("mending");
     }
 
     void serve() {

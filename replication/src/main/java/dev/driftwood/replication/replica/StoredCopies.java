@@ -1,5 +1,8 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.state.StateFolder;
+import dev.driftwood.replication.state.LostValues;
+import dev.driftwood.replication.wire.Rows;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
@@ -84,9 +87,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     /** Makes the state with which the group begins its new epoch. The copy that it comes from is only read. */
-    void makeFirstState(Restart order, Path into) throws IOException, NotApplied {
+    void makeFirstState(Restart order, Rows salvaged, Path into) throws IOException, NotApplied {
         if (order.hasSource()) {
-            copy(order.getSource(), order.getFamily(), into);
+            copy(order.getSource(), salvaged, order.getFamily(), into);
         }
         try (var state = ReplicaDatabase.despiteDamage(GroupId.of(order.getGroup()), into, host.memory())) {
             state.restartWith(order.getFamily(), host.machines());
@@ -96,7 +99,8 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         }
     }
 
-    private void copy(CopyEntry source, Family family, Path into) throws IOException, NotApplied {
+    /** Gives the folder the copy's state, as far as parity can mend it. Returns the copy's log. */
+RevivalSteps.Log linkState(CopyEntry source, Path into) throws IOException, NotApplied {
         GroupId from = GroupId.of(source.getGroup());
         RevivalSteps.Log entries;
         if (source.getIsCurrent()) {
@@ -109,6 +113,16 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             entries = folder.log()::readEntriesAfter;
         }
         new StateParity(into).mend();
+        return entries;
+    }
+
+    /** Gives the folder the state that the copy's whole log leads to. */
+    void copy(CopyEntry source, Rows salvaged, Family family, Path into) throws IOException, NotApplied {
+        GroupId from = GroupId.of(source.getGroup());
+        RevivalSteps.Log entries = linkState(source, into);
+        if (salvaged.getRowsCount() > 0) {
+            new LostValues(new StateFolder(from, into, host.memory())).replace(salvaged);
+        }
         try (var state = ReplicaDatabase.despiteDamage(from, into, host.memory())) {
             var first = new KeyHash(new SplitState(family).range().first());
             RevivalSteps.applyLogTo(state, entries, first, host.machines());

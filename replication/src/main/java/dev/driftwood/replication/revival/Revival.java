@@ -1,5 +1,7 @@
 package dev.driftwood.replication.revival;
 
+import java.util.stream.Stream;
+import dev.driftwood.replication.wire.Salvage;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
@@ -66,6 +68,8 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
             Rpc.of("revival.inventory", TrafficClass.CONTROL, Empty.parser(), NodeInventory.parser());
     public static final Rpc<CopyEntry, BoolValue> VERIFY =
             Rpc.of("revival.verify", TrafficClass.CONTROL, CopyEntry.parser(), BoolValue.parser());
+    public static final Rpc<Salvage, BoolValue> SALVAGE =
+            Rpc.of("revival.salvage", TrafficClass.CONTROL, Salvage.parser(), BoolValue.parser());
     public static final Rpc<Fence, NodeInventory> FENCE =
             Rpc.of("revival.fence", TrafficClass.CONTROL, Fence.parser(), NodeInventory.parser());
     public static final Rpc<Restart, Empty> RESTART =
@@ -115,18 +119,36 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                         .getValue()
                 ? Optional.empty()
                 : Optional.of(copy);
-        while (true) {
-            RevivalPlan plan = RevivalPlanner.plan(survey, epoch, attendance.banned(), mayBeEmpty, damaged);
-            List<GroupCopy> unchecked = plan.sources()
+        var beyondSalvage = new HashSet<GroupCopy>();
+        while (true) { RevivalPlan plan = RevivalPlanner.plan(survey, epoch, attendance.banned(), mayBeEmpty, damaged, beyondSalvage); List<GroupCopy> unchecked = Stream.concat(plan.sources(), plan.steps().stream().flatMap(step -> step.donor().stream()))
                     .distinct()
                     .filter(copy -> !checked.contains(copy))
                     .toList();
-            if (unchecked.isEmpty()) {
+            if (unchecked.isEmpty() && !beyondSalvage.addAll(findBeyondSalvage(plan, attendance, deadline))) {
                 return plan;
             }
             askAll(unchecked, findDamage, GroupCopy::holder, deadline).forEach(found -> found.ifPresent(damaged::add));
             checked.addAll(unchecked);
         }
+    }
+
+    private List<GroupCopy> findBeyondSalvage(RevivalPlan plan, RevivalParticipants attendance, Deadline deadline) throws NotApplied {
+        ParallelPeerQuery.Question<RevivalPlan.Step, Optional<GroupCopy>> question = step -> {
+            Optional<Salvage> salvage = salvageFor(step, attendance);
+            return salvage.isEmpty() || transport.call(attendance.addressOf(step.heir()), SALVAGE, salvage.get(), deadline).getValue()
+                    ? Optional.empty()
+                    : step.source();
+        };
+        return askAll(plan.steps(), question, RevivalPlan.Step::heir, deadline).stream().flatMap(Optional::stream).toList();
+    }
+
+    private static Optional<Salvage> salvageFor(RevivalPlan.Step step, RevivalParticipants attendance) {
+        return step.donor().map(donor -> Salvage.newBuilder()
+                .setDamaged(step.source().orElseThrow().entry())
+                .setFamily(step.family())
+                .setDonor(donor.entry())
+                .setDonorAddress(attendance.addressOf(donor.holder()).toString())
+                .build());
     }
 
     private RevivalPlan apply(
@@ -198,6 +220,7 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                 .setGroup(step.group().value())
                 .setFamily(step.family());
         step.source().map(GroupCopy::entry).ifPresent(order::setSource);
+salvageFor(step, attendance).ifPresent(order::setSalvage);
         return transport.call(attendance.addressOf(step.heir()), RESTART, order.build(), deadline);
     }
 

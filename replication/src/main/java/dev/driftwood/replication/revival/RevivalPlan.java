@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param banned the members that may never take part again, once any step is taken
  * @param steps in the order in which they are taken
  * @param withoutCopy groups that cannot go on, and stay down because no node has anything of them
- * @param damaged copies that failed their check. One is a source only if its epoch has no sound copy
+ * @param damaged copies that failed their check. One is a source only if it has a donor, or its epoch has no sound copy
  */
 public record RevivalPlan(
         RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy, Set<GroupCopy> damaged) {
@@ -24,10 +24,11 @@ public record RevivalPlan(
      * One group begins the new epoch, with {@code heir} as its only voter.
      *
      * @param source one of the heir's copies, of this group or of an ancestor. Without one it begins empty
-     * @param family its range and its children
+     * @param donor an older, sound copy that gives a damaged source its lost values back
+ * @param family its range and its children
      * @param round steps of one round may be taken at once
      */
-    public record Step(GroupId group, NodeId heir, Optional<GroupCopy> source, Family family, int round) {
+    public record Step(GroupId group, NodeId heir, Optional<GroupCopy> source, Optional<GroupCopy> donor, Family family, int round) {
         /** In words, for an operator. */
         public String loss() {
             return source.map(copy -> copy.group().equals(group)
@@ -39,6 +40,9 @@ public record RevivalPlan(
 
     /** In words, for an operator. */
     public String lossOf(Step step) {
+        if (step.donor().isPresent()) {
+            return step.loss() + ", and damaged objects that are newer than the copy on " + step.donor().get().holder().name();
+        }
         return step.loss()
                 + (step.source().filter(damaged::contains).isPresent()
                         ? ", its damaged rows, and any write that needs those"

@@ -39,18 +39,25 @@ final class RevivalPlanner {
     /** The map's group comes first, since an heir may need it to join. */
     private static final int FIRST_ROUND = Integer.MIN_VALUE;
 
+    /** A shard has a higher number than its ancestors, and began with all that they had of its keys. */
+    private static final Comparator<GroupCopy> BY_AGE = Comparator.comparingInt(GroupCopy::epoch)
+            .thenComparingInt(copy -> copy.group().value())
+            .thenComparing(GroupCopy::end);
+
     private final RevivalSurvey survey;
     private final ClusterMap map;
     private final RecoveryEpoch epoch;
     private final Set<GroupId> mayBeEmpty;
     private final Set<GroupCopy> damaged;
+private final Set<GroupCopy> beyondSalvage;
     private final NavigableMap<Long, ShardId> mapped = new TreeMap<>();
     private final NavigableSet<Long> boundaries = new TreeSet<>();
     private final Map<GroupId, RevivalPlan.Step> steps = new LinkedHashMap<>();
     private final List<GroupId> withoutCopy = new ArrayList<>();
 
-    private RevivalPlanner(RevivalSurvey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty, Set<GroupCopy> damaged) {
+    private RevivalPlanner(RevivalSurvey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty, Set<GroupCopy> damaged, Set<GroupCopy> beyondSalvage) {
         this.damaged = damaged;
+this.beyondSalvage = beyondSalvage;
         this.survey = survey;
         this.map = survey.map();
         this.epoch = epoch;
@@ -60,14 +67,16 @@ final class RevivalPlanner {
         survey.copies().flatMap(GroupCopy::boundaries).forEach(boundaries::add);
     }
 
-    /** @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left */
-    static RevivalPlan plan(
+    /**
+ * @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left
+ * @param beyondSalvage the damaged copies that an older one cannot make up for
+ */ static RevivalPlan plan(
             RevivalSurvey survey,
             RecoveryEpoch epoch,
             Set<NodeId> banned,
             Set<GroupId> mayBeEmpty,
-            Set<GroupCopy> damaged) {
-        var planner = new RevivalPlanner(survey, epoch, mayBeEmpty, damaged);
+            Set<GroupCopy> damaged, Set<GroupCopy> beyondSalvage) {
+        var planner = new RevivalPlanner(survey, epoch, mayBeEmpty, damaged, beyondSalvage);
         planner.visitAll();
         List<RevivalPlan.Step> ordered = planner.steps.values().stream()
                 .sorted(Comparator.comparingInt(RevivalPlan.Step::round))
@@ -138,23 +147,26 @@ final class RevivalPlanner {
     }
 
     private void revive(GroupId group, Stream<GroupCopy> copies, Family family, int round) {
-        Optional<GroupCopy> newest = copies.max(byMeritFor(group));
+        List<GroupCopy> ranked = copies.sorted(byMeritFor(group).reversed()).toList();
+        // A later epoch has given up all that it did not begin with.
+        Optional<GroupCopy> sound = ranked.stream()
+                .filter(copy -> copy.epoch() == ranked.getFirst().epoch() && !damaged.contains(copy))
+                .findFirst();
+        Optional<GroupCopy> salvaged = sound.flatMap(older -> ranked.stream()
+                .takeWhile(copy -> BY_AGE.compare(copy, older) > 0)
+                .filter(copy -> !beyondSalvage.contains(copy))
+                .findFirst());
+        Optional<GroupCopy> newest = salvaged.or(() -> sound).or(() -> ranked.stream().findFirst());
         newest.map(GroupCopy::holder)
                 .or(() -> mayBeEmpty.contains(group) ? anyStorageNode(group) : Optional.empty())
                 .ifPresentOrElse(
-                        heir -> steps.put(group, new RevivalPlan.Step(group, heir, newest, family, round)),
+                        heir -> steps.put(group, new RevivalPlan.Step(group, heir, newest, salvaged.flatMap(_ -> sound), family, round)),
                         () -> withoutCopy.add(group));
     }
 
-    /**
-     * A later epoch has given up all that it did not begin with. Within one, sound copies come first. A shard has a higher number than its ancestors,
-     * and began with all that they had of its keys. Of copies with the same log, a voter's disk is sure to have the files.
-     */
+    /** Of copies with the same log, a voter's disk is sure to have the files. */
     private Comparator<GroupCopy> byMeritFor(GroupId group) {
-        return Comparator.comparingInt(GroupCopy::epoch)
-                .thenComparing(copy -> !damaged.contains(copy))
-                .thenComparingInt(copy -> copy.group().value())
-                .thenComparing(GroupCopy::end)
+        return BY_AGE
                 .thenComparing(GroupCopy::holder, byClaimTo(group));
     }
 

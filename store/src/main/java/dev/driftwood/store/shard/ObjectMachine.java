@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
@@ -177,6 +178,11 @@ public final class ObjectMachine implements ReplicatedMachine {
                         .toByteString();
             case KIND_NOT_SET -> throw new IllegalArgumentException("a query from a newer version");
         };
+    }
+
+    @Override
+    public Optional<List<ByteString>> keysIdentifying(ByteString key) {
+        return RowKeys.identifyingContentAt(key);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.driftwood.store.shard;
 
+import java.util.Optional;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.store.wire.Ticket;
@@ -101,6 +103,15 @@ final class RowKeys {
 
     static ByteString extent(ByteString name, long chain, long offset) {
         return named('e', name, chain, offset);
+    }
+
+    /** Shared bytes are named by their hash, and no extent changes without its key's head. */
+    static Optional<List<ByteString>> identifyingContentAt(ByteString key) {
+        return switch (key.byteAt(0)) {
+            case 'c' -> Optional.of(List.of());
+            case 'e' -> Optional.of(List.of(head(key.substring(1 + Short.BYTES, key.size() - 2 * Long.BYTES))));
+            default -> Optional.empty();
+        };
     }
 
     static ByteString staged(ByteString name) {
