@@ -116,7 +116,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
         Set<GroupId> unreadable = ConcurrentHashMap.newKeySet();
         var witnesses = new Witnesses(
-                identity, transport, maps, witnessing, () -> LocalReplicas.progressOf(running.values(), unreadable), MonotonicClock.SYSTEM);
+                identity,
+                transport,
+                maps,
+                witnessing,
+                () -> LocalReplicas.progressOf(running.values(), unreadable),
+                MonotonicClock.SYSTEM);
         var memory = new RocksMemoryBudget(memoryBytes, System::nanoTime);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(

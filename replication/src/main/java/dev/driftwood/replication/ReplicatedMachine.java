@@ -1,7 +1,7 @@
 package dev.driftwood.replication;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 
 /**

@@ -1,9 +1,9 @@
 package dev.driftwood.replication;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A machine that shows every loss, repeat and reordering: commands append to a list, and queries read it. */
 final class Lists implements ReplicatedMachine {
@@ -13,7 +13,7 @@ final class Lists implements ReplicatedMachine {
 
     private static final String SECOND_ITEM = "item/000000002";
 
-/** A query that answers with the list's length. Any other gets the items, without their padding. */
+    /** A query that answers with the list's length. Any other gets the items, without their padding. */
     static final ByteString HOW_LONG = LENGTH;
 
     /** An item that stands for the first one, which is read for it. */

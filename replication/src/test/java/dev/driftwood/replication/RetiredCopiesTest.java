@@ -1,6 +1,5 @@
 package dev.driftwood.replication;
 
-import dev.driftwood.replication.replica.Gates;
 import static dev.driftwood.replication.TestCluster.PATIENCE;
 import static dev.driftwood.replication.TestCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.RaftLogFolder;
 import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
@@ -135,7 +135,9 @@ class RetiredCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A revival prefers a sound copy of any age to one that it cannot salvage", with = "the items that are left")
+    @ExpectedToFail(
+            issue = "A revival prefers a sound copy of any age to one that it cannot salvage",
+            with = "the items that are left")
     void aCopyThatCannotBeSalvagedStillGivesItsLaterWrites() throws Exception {
         var _ = reviveWithDamageInItem(2);
     }

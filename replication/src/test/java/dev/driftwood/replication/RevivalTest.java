@@ -1,9 +1,8 @@
 package dev.driftwood.replication;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
@@ -23,6 +22,7 @@ import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Barrier;
 import dev.driftwood.replication.wire.BarrierRequest;
 import dev.driftwood.replication.witness.LogPosition;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,7 +82,8 @@ class RevivalTest {
             List<Node> banned = banAllButTheFirst(cluster);
 
             for (Node node : banned) {
-                node.start(transport -> transport.refuseCallsFrom(cluster.node(0).id()::equals));
+                node.start(
+                        transport -> transport.refuseCallsFrom(cluster.node(0).id()::equals));
             }
 
             await().atMost(TestCluster.PATIENCE).until(() -> banned.stream().anyMatch(Node::hasRetired));
@@ -100,7 +101,9 @@ class RevivalTest {
                 node.start();
             }
 
-            assertThat(catchThrowable(banned.getFirst()::items)).as("what they serve").isInstanceOf(NotApplied.class);
+            assertThat(catchThrowable(banned.getFirst()::items))
+                    .as("what they serve")
+                    .isInstanceOf(NotApplied.class);
         }
     }
 
@@ -108,7 +111,9 @@ class RevivalTest {
         cluster.settle();
         cluster.node(0).save("old");
         List<Node> others = List.of(cluster.node(1), cluster.node(2));
-        cluster.runUntil(() -> others.stream().allMatch(node -> node.localItems().contains("old") && node.witnesses().size() == 2));
+        cluster.runUntil(() -> others.stream()
+                .allMatch(node ->
+                        node.localItems().contains("old") && node.witnesses().size() == 2));
         others.forEach(Node::stop);
         assertThat(cluster.node(0).revive("n1", "n2")).containsExactly(TestCluster.SHARD);
         cluster.node(0).save("new");

@@ -1,24 +1,23 @@
 package dev.driftwood.cli.backup;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.io.UncheckedIOException;
-import java.io.OutputStream;
-import dev.driftwood.tooling.CommandException;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
+import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -44,7 +43,7 @@ final class Downloads {
             throws IOException, Unreadable {
         Path draft = storage.newDraft();
         try {
-Response response = read(node -> fetch(Nodes.forBytes(node, bytes), target, draft));
+            Response response = read(node -> fetch(Nodes.forBytes(node, bytes), target, draft));
             if (Nodes.hasError(response, "no_such_version")) {
                 return Optional.empty();
             }
@@ -68,7 +67,8 @@ Response response = read(node -> fetch(Nodes.forBytes(node, bytes), target, draf
                 }
             };
             BodyHandler<byte[]> toDraft = reply -> reply.statusCode() == 200
-                    ? BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(write)), _ -> new byte[0])
+                    ? BodySubscribers.mapping(
+                            BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(write)), _ -> new byte[0])
                     : BodySubscribers.ofByteArray();
             try {
                 return node.send("GET", target, BodyPublishers.noBody(), toDraft);

@@ -1,8 +1,5 @@
 package dev.driftwood.cli.backup;
 
-import java.nio.file.Files;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +10,13 @@ import dev.driftwood.client.NodeClient;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +40,7 @@ class BackupRunTest implements MonotonicClock {
     private volatile Map<String, Integer> failures = Map.of();
 
     private volatile boolean isListed;
-private HttpServer node;
+    private HttpServer node;
     private Backups backups;
 
     @BeforeEach
@@ -89,7 +89,8 @@ private HttpServer node;
             }
             return result;
         };
-        backups = new Backups((Storage) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, withFullDrafts));
+        backups = new Backups((Storage)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, withFullDrafts));
 
         assertThatThrownBy(begin()::run).isInstanceOf(CommandException.class).hasMessageContaining("No space left");
     }
@@ -157,8 +158,10 @@ private HttpServer node;
                                 .toList()));
             default -> last;
         };
-        if (last.equals("box")) { isListed = true; }
-int status = failures.getOrDefault(last, 200);
+        if (last.equals("box")) {
+            isListed = true;
+        }
+        int status = failures.getOrDefault(last, 200);
         try (exchange) {
             exchange.getResponseHeaders().add("Connection", "close");
             exchange.sendResponseHeaders(

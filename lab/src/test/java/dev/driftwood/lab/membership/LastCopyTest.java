@@ -63,13 +63,16 @@ class LastCopyTest {
         others.forEach(LabNode::pause);
         Retrying.untilOk(Operator.PATIENCE, () -> client.send("POST", "/v1/nodes/s1,s2/gone"));
         Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/key", "new"));
-        await().atMost(Operator.PATIENCE).untilAsserted(() -> assertThat(survivor.log()).contains("Forgot s1", "Forgot s2"));
+        await().atMost(Operator.PATIENCE)
+                .untilAsserted(() -> assertThat(survivor.log()).contains("Forgot s1", "Forgot s2"));
 
         others.forEach(LabNode::resume);
 
         for (LabNode node : others) {
             await().atMost(Operator.PATIENCE).until(() -> node.log().contains("given it up for good"));
-            assertThat(Retrying.untilOk(Operator.PATIENCE, () -> node.client().get("last/key")).text()).isEqualTo("new");
+            assertThat(Retrying.untilOk(Operator.PATIENCE, () -> node.client().get("last/key"))
+                            .text())
+                    .isEqualTo("new");
         }
     }
 

@@ -1,12 +1,10 @@
 package dev.driftwood.net.transport;
 
-import java.util.function.BiPredicate;
 import com.google.protobuf.MessageLite;
 import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
-import dev.driftwood.net.identity.NodeId;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** The handlers that this node offers, the threads that they run on, and the budgets that bound both. */

@@ -1,39 +1,40 @@
 package dev.driftwood.replication.replica;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.stream.Gatherers;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Optional;
-import java.util.List;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.driftwood.base.FileTree;
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.base.Deadline;
-import dev.driftwood.net.transport.Address;
-import dev.driftwood.net.transport.TrafficClass;
-import dev.driftwood.net.transport.Rpc;
-import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.ratis.ReplicaHost;
-import dev.driftwood.replication.revival.Revival;
-import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.state.DamagedReplicaException;
-import dev.driftwood.replication.state.StateFolder;
-import dev.driftwood.replication.state.LostValues;
-import dev.driftwood.replication.state.LostValues.Loss;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FileTree;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostValues;
+import dev.driftwood.replication.state.LostValues.Loss;
+import dev.driftwood.replication.state.StateFolder;
 import dev.driftwood.replication.wire.CopyEntry;
-import dev.driftwood.replication.wire.ValuesRequest;
-import dev.driftwood.replication.wire.Salvage;
 import dev.driftwood.replication.wire.Row;
 import dev.driftwood.replication.wire.Rows;
+import dev.driftwood.replication.wire.Salvage;
+import dev.driftwood.replication.wire.ValuesRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Gets the values that a copy has lost to damage back from an older, sound one, so that a revival gives up neither. Thread-safe.
  *
@@ -68,7 +69,10 @@ final class CopySalvage {
     }
 
     void serve() {
-        host.transport().serve(Revival.SALVAGE, (order, _) -> BoolValue.of(valuesFor(order).isPresent()));
+        host.transport()
+                .serve(
+                        Revival.SALVAGE,
+                        (order, _) -> BoolValue.of(valuesFor(order).isPresent()));
         host.transport().serve(VALUES, (request, _) -> donate(request));
     }
 
@@ -83,7 +87,8 @@ final class CopySalvage {
     }
 
     private Optional<Rows> collect(Salvage order) throws IOException, NotApplied, CallFailed {
-        StateFolder own = scratchFor(order.getDamaged(), ThreadLocalRandom.current().nextLong());
+        StateFolder own =
+                scratchFor(order.getDamaged(), ThreadLocalRandom.current().nextLong());
         try {
             synchronized (copies.replicas()) {
                 var _ = copies.linkState(order.getDamaged(), own.path());
@@ -104,8 +109,12 @@ final class CopySalvage {
         Rows.Builder values = Rows.newBuilder();
         long bytes = 0;
         try {
-            for (List<Loss> batch : losses.stream().gather(Gatherers.windowFixed(VALUES_PER_CALL)).toList()) {
-                List<ByteString> identifying = batch.stream().flatMap(loss -> loss.identifiedBy().stream()).toList();
+            for (List<Loss> batch : losses.stream()
+                    .gather(Gatherers.windowFixed(VALUES_PER_CALL))
+                    .toList()) {
+                List<ByteString> identifying = batch.stream()
+                        .flatMap(loss -> loss.identifiedBy().stream())
+                        .toList();
                 List<ByteString> alike = ask(order, id, identifying).stream()
                         .filter(own.read(identifying).getRowsList()::contains)
                         .map(Row::getKey)
@@ -113,7 +122,9 @@ final class CopySalvage {
                 for (Row older : ask(order, id, batch.stream().map(Loss::key).toList())) {
                     bytes += older.getSerializedSize();
                     if (bytes > MAX_BYTES
-                            || batch.stream().noneMatch(loss -> loss.key().equals(older.getKey()) && alike.containsAll(loss.identifiedBy()))) {
+                            || batch.stream()
+                                    .noneMatch(loss -> loss.key().equals(older.getKey())
+                                            && alike.containsAll(loss.identifiedBy()))) {
                         return Optional.empty();
                     }
                     values.addRows(older);
@@ -126,15 +137,19 @@ final class CopySalvage {
     }
 
     private List<Row> ask(Salvage order, long id, List<ByteString> keys) throws CallFailed {
-        return call(order, ValuesRequest.newBuilder().setId(id).addAllKeys(keys)).getRowsList();
+        return call(order, ValuesRequest.newBuilder().setId(id).addAllKeys(keys))
+                .getRowsList();
     }
 
     private Rows call(Salvage order, ValuesRequest.Builder request) throws CallFailed {
-        return host.transport().call(
-                Address.parse(order.getDonorAddress()),
-                VALUES,
-                request.setCopy(order.getDonor()).setFamily(order.getFamily()).build(),
-                Deadline.after(clock, CALL_TIMEOUT));
+        return host.transport()
+                .call(
+                        Address.parse(order.getDonorAddress()),
+                        VALUES,
+                        request.setCopy(order.getDonor())
+                                .setFamily(order.getFamily())
+                                .build(),
+                        Deadline.after(clock, CALL_TIMEOUT));
     }
 
     private Rows donate(ValuesRequest request) throws IOException, NotApplied {
@@ -153,6 +168,7 @@ final class CopySalvage {
 
     private StateFolder scratchFor(CopyEntry copy, long id) throws IOException {
         Path scratch = Files.createDirectories(ReplicaMender.scratchOf(host));
-        return new StateFolder(GroupId.of(copy.getGroup()), scratch.resolve("salvage-" + Long.toHexString(id)), host.memory());
+        return new StateFolder(
+                GroupId.of(copy.getGroup()), scratch.resolve("salvage-" + Long.toHexString(id)), host.memory());
     }
 }

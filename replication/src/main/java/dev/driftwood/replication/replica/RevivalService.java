@@ -1,7 +1,5 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.wire.Rows;
-import dev.driftwood.replication.witness.BanCheck;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.driftwood.base.ChecksummedFile;
@@ -26,6 +24,8 @@ import dev.driftwood.replication.wire.Restart;
 import dev.driftwood.replication.wire.RevivalRecord;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
+import dev.driftwood.replication.wire.Rows;
+import dev.driftwood.replication.witness.BanCheck;
 import dev.driftwood.replication.witness.WitnessProtocol;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ public final class RevivalService {
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final StoredCopies copies;
-private final CopySalvage salvage;
+    private final CopySalvage salvage;
     private final CopyVerifier verifier = new CopyVerifier();
     private final MonotonicClock clock;
 
@@ -71,7 +71,7 @@ private final CopySalvage salvage;
         this.host = host;
         this.replicas = replicas;
         this.copies = new StoredCopies(host, replicas);
-this.salvage = new CopySalvage(host, copies, clock);
+        this.salvage = new CopySalvage(host, copies, clock);
         this.file = new ChecksummedFile(host.identity().dataDir().resolve("revival"), FORMAT);
         adopt(RevivalRecord.parseFrom(file.read().orElse(new byte[0])));
         file.mend();
@@ -84,7 +84,7 @@ this.salvage = new CopySalvage(host, copies, clock);
     }
 
     public void serve() {
-salvage.serve();
+        salvage.serve();
         host.transport().serve(Revival.ROLL_CALL, (call, _) -> answer(call));
         host.transport().serve(Revival.INVENTORY, (_, caller) -> {
             awaitCheckOfDisk(caller.deadline());
@@ -194,7 +194,8 @@ salvage.serve();
         }
         GroupId group = GroupId.of(order.getGroup());
         Rows salvaged = order.hasSalvage()
-                ? salvage.valuesFor(order.getSalvage()).orElseThrow(() -> new NotApplied(order.getSource().getFolder() + " has lost more meanwhile"))
+                ? salvage.valuesFor(order.getSalvage())
+                        .orElseThrow(() -> new NotApplied(order.getSource().getFolder() + " has lost more meanwhile"))
                 : Rows.getDefaultInstance();
         synchronized (replicas) {
             checkIsFor(order.getNode());

@@ -1,8 +1,5 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.state.StateFolder;
-import dev.driftwood.replication.state.LostValues;
-import dev.driftwood.replication.wire.Rows;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
@@ -14,8 +11,10 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.ratis.RevivalSteps;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostValues;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.state.StateFolder;
 import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
@@ -24,6 +23,7 @@ import dev.driftwood.replication.wire.EntryId;
 import dev.driftwood.replication.wire.Family;
 import dev.driftwood.replication.wire.NodeInventory;
 import dev.driftwood.replication.wire.Restart;
+import dev.driftwood.replication.wire.Rows;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -100,7 +100,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     /** Gives the folder the copy's state, as far as parity can mend it. Returns the copy's log. */
-RevivalSteps.Log linkState(CopyEntry source, Path into) throws IOException, NotApplied {
+    RevivalSteps.Log linkState(CopyEntry source, Path into) throws IOException, NotApplied {
         GroupId from = GroupId.of(source.getGroup());
         RevivalSteps.Log entries;
         if (source.getIsCurrent()) {

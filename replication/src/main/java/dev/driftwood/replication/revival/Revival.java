@@ -1,7 +1,5 @@
 package dev.driftwood.replication.revival;
 
-import java.util.stream.Stream;
-import dev.driftwood.replication.wire.Salvage;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
@@ -28,6 +26,7 @@ import dev.driftwood.replication.wire.Restart;
 import dev.driftwood.replication.wire.RevivalRecord;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
+import dev.driftwood.replication.wire.Salvage;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -42,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An operator's last resort, for groups that cannot go on: each begins a new {@link RecoveryEpoch} from the newest copy
@@ -120,7 +120,11 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                 ? Optional.empty()
                 : Optional.of(copy);
         var beyondSalvage = new HashSet<GroupCopy>();
-        while (true) { RevivalPlan plan = RevivalPlanner.plan(survey, epoch, attendance.banned(), mayBeEmpty, damaged, beyondSalvage); List<GroupCopy> unchecked = Stream.concat(plan.sources(), plan.steps().stream().flatMap(step -> step.donor().stream()))
+        while (true) {
+            RevivalPlan plan =
+                    RevivalPlanner.plan(survey, epoch, attendance.banned(), mayBeEmpty, damaged, beyondSalvage);
+            List<GroupCopy> unchecked = Stream.concat(
+                            plan.sources(), plan.steps().stream().flatMap(step -> step.donor().stream()))
                     .distinct()
                     .filter(copy -> !checked.contains(copy))
                     .toList();
@@ -132,23 +136,30 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
         }
     }
 
-    private List<GroupCopy> findBeyondSalvage(RevivalPlan plan, RevivalParticipants attendance, Deadline deadline) throws NotApplied {
+    private List<GroupCopy> findBeyondSalvage(RevivalPlan plan, RevivalParticipants attendance, Deadline deadline)
+            throws NotApplied {
         ParallelPeerQuery.Question<RevivalPlan.Step, Optional<GroupCopy>> question = step -> {
             Optional<Salvage> salvage = salvageFor(step, attendance);
-            return salvage.isEmpty() || transport.call(attendance.addressOf(step.heir()), SALVAGE, salvage.get(), deadline).getValue()
+            return salvage.isEmpty()
+                            || transport
+                                    .call(attendance.addressOf(step.heir()), SALVAGE, salvage.get(), deadline)
+                                    .getValue()
                     ? Optional.empty()
                     : step.source();
         };
-        return askAll(plan.steps(), question, RevivalPlan.Step::heir, deadline).stream().flatMap(Optional::stream).toList();
+        return askAll(plan.steps(), question, RevivalPlan.Step::heir, deadline).stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private static Optional<Salvage> salvageFor(RevivalPlan.Step step, RevivalParticipants attendance) {
-        return step.donor().map(donor -> Salvage.newBuilder()
-                .setDamaged(step.source().orElseThrow().entry())
-                .setFamily(step.family())
-                .setDonor(donor.entry())
-                .setDonorAddress(attendance.addressOf(donor.holder()).toString())
-                .build());
+        return step.donor()
+                .map(donor -> Salvage.newBuilder()
+                        .setDamaged(step.source().orElseThrow().entry())
+                        .setFamily(step.family())
+                        .setDonor(donor.entry())
+                        .setDonorAddress(attendance.addressOf(donor.holder()).toString())
+                        .build());
     }
 
     private RevivalPlan apply(
@@ -220,7 +231,7 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                 .setGroup(step.group().value())
                 .setFamily(step.family());
         step.source().map(GroupCopy::entry).ifPresent(order::setSource);
-salvageFor(step, attendance).ifPresent(order::setSalvage);
+        salvageFor(step, attendance).ifPresent(order::setSalvage);
         return transport.call(attendance.addressOf(step.heir()), RESTART, order.build(), deadline);
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.revival;
 
-import dev.driftwood.replication.witness.BanCheck;
 import static java.util.stream.Collectors.toSet;
 
 import dev.driftwood.base.Deadline;
@@ -15,6 +14,7 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
+import dev.driftwood.replication.witness.BanCheck;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -25,10 +25,16 @@ public record RevivalPlan(
      *
      * @param source one of the heir's copies, of this group or of an ancestor. Without one it begins empty
      * @param donor an older, sound copy that gives a damaged source its lost values back
- * @param family its range and its children
+     * @param family its range and its children
      * @param round steps of one round may be taken at once
      */
-    public record Step(GroupId group, NodeId heir, Optional<GroupCopy> source, Optional<GroupCopy> donor, Family family, int round) {
+    public record Step(
+            GroupId group,
+            NodeId heir,
+            Optional<GroupCopy> source,
+            Optional<GroupCopy> donor,
+            Family family,
+            int round) {
         /** In words, for an operator. */
         public String loss() {
             return source.map(copy -> copy.group().equals(group)
@@ -41,7 +47,8 @@ public record RevivalPlan(
     /** In words, for an operator. */
     public String lossOf(Step step) {
         if (step.donor().isPresent()) {
-            return step.loss() + ", and damaged objects that are newer than the copy on " + step.donor().get().holder().name();
+            return step.loss() + ", and damaged objects that are newer than the copy on "
+                    + step.donor().get().holder().name();
         }
         return step.loss()
                 + (step.source().filter(damaged::contains).isPresent()

@@ -49,15 +49,20 @@ final class RevivalPlanner {
     private final RecoveryEpoch epoch;
     private final Set<GroupId> mayBeEmpty;
     private final Set<GroupCopy> damaged;
-private final Set<GroupCopy> beyondSalvage;
+    private final Set<GroupCopy> beyondSalvage;
     private final NavigableMap<Long, ShardId> mapped = new TreeMap<>();
     private final NavigableSet<Long> boundaries = new TreeSet<>();
     private final Map<GroupId, RevivalPlan.Step> steps = new LinkedHashMap<>();
     private final List<GroupId> withoutCopy = new ArrayList<>();
 
-    private RevivalPlanner(RevivalSurvey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty, Set<GroupCopy> damaged, Set<GroupCopy> beyondSalvage) {
+    private RevivalPlanner(
+            RevivalSurvey survey,
+            RecoveryEpoch epoch,
+            Set<GroupId> mayBeEmpty,
+            Set<GroupCopy> damaged,
+            Set<GroupCopy> beyondSalvage) {
         this.damaged = damaged;
-this.beyondSalvage = beyondSalvage;
+        this.beyondSalvage = beyondSalvage;
         this.survey = survey;
         this.map = survey.map();
         this.epoch = epoch;
@@ -68,14 +73,16 @@ this.beyondSalvage = beyondSalvage;
     }
 
     /**
- * @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left
- * @param beyondSalvage the damaged copies that an older one cannot make up for
- */ static RevivalPlan plan(
+     * @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left
+     * @param beyondSalvage the damaged copies that an older one cannot make up for
+     */
+    static RevivalPlan plan(
             RevivalSurvey survey,
             RecoveryEpoch epoch,
             Set<NodeId> banned,
             Set<GroupId> mayBeEmpty,
-            Set<GroupCopy> damaged, Set<GroupCopy> beyondSalvage) {
+            Set<GroupCopy> damaged,
+            Set<GroupCopy> beyondSalvage) {
         var planner = new RevivalPlanner(survey, epoch, mayBeEmpty, damaged, beyondSalvage);
         planner.visitAll();
         List<RevivalPlan.Step> ordered = planner.steps.values().stream()
@@ -156,18 +163,20 @@ this.beyondSalvage = beyondSalvage;
                 .takeWhile(copy -> BY_AGE.compare(copy, older) > 0)
                 .filter(copy -> !beyondSalvage.contains(copy))
                 .findFirst());
-        Optional<GroupCopy> newest = salvaged.or(() -> sound).or(() -> ranked.stream().findFirst());
+        Optional<GroupCopy> newest =
+                salvaged.or(() -> sound).or(() -> ranked.stream().findFirst());
         newest.map(GroupCopy::holder)
                 .or(() -> mayBeEmpty.contains(group) ? anyStorageNode(group) : Optional.empty())
                 .ifPresentOrElse(
-                        heir -> steps.put(group, new RevivalPlan.Step(group, heir, newest, salvaged.flatMap(_ -> sound), family, round)),
+                        heir -> steps.put(
+                                group,
+                                new RevivalPlan.Step(group, heir, newest, salvaged.flatMap(_ -> sound), family, round)),
                         () -> withoutCopy.add(group));
     }
 
     /** Of copies with the same log, a voter's disk is sure to have the files. */
     private Comparator<GroupCopy> byMeritFor(GroupId group) {
-        return BY_AGE
-                .thenComparing(GroupCopy::holder, byClaimTo(group));
+        return BY_AGE.thenComparing(GroupCopy::holder, byClaimTo(group));
     }
 
     private Comparator<NodeId> byClaimTo(GroupId group) {

@@ -1,17 +1,18 @@
 package dev.driftwood.replication.state;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.ReadOptions;
-import java.util.function.UnaryOperator;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
-import dev.driftwood.replication.ReplicatedMachine;
 import com.google.protobuf.ByteString;
+import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.wire.Row;
 import dev.driftwood.replication.wire.Rows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+
 /** The long values that a closed state has lost to damage. Keys are as the database has them. */
 public record LostValues(StateFolder state) {
     /**
@@ -25,7 +26,8 @@ public record LostValues(StateFolder state) {
         try (var db = state.memory().openReadOnlyDespiteDamage(state.path());
                 var reading = new ReadOptions().setFillCache(false)) {
             for (ReplicatedMachine machine : machines.all()) {
-                UnaryOperator<ByteString> stored = key -> ByteString.copyFrom(RocksTable.storedKey(machine.id().value(), key));
+                UnaryOperator<ByteString> stored = key ->
+                        ByteString.copyFrom(RocksTable.storedKey(machine.id().value(), key));
                 try (var table = new RocksTable(db, reading, null, machine.id().value())) {
                     for (var row : table.scan(ByteString.EMPTY, ByteString.EMPTY)) {
                         if (row.hasLostValue()) {
@@ -33,7 +35,9 @@ public record LostValues(StateFolder state) {
                             if (others.isEmpty() || losses.size() == atMost) {
                                 return Optional.empty();
                             }
-                            losses.add(new Loss(stored.apply(row.key()), others.get().stream().map(stored).toList()));
+                            losses.add(new Loss(
+                                    stored.apply(row.key()),
+                                    others.get().stream().map(stored).toList()));
                         }
                     }
                 }
@@ -64,7 +68,10 @@ public record LostValues(StateFolder state) {
         try (var db = state.memory().openDespiteDamage(state.path());
                 var waiting = new FlushOptions().setWaitForFlush(true)) {
             for (Row row : values.getRowsList()) {
-                db.put(state.memory().unlogged(), row.getKey().toByteArray(), row.getValue().toByteArray());
+                db.put(
+                        state.memory().unlogged(),
+                        row.getKey().toByteArray(),
+                        row.getValue().toByteArray());
             }
             db.flush(waiting);
         } catch (RocksDBException e) {

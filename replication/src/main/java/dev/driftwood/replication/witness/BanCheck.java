@@ -1,22 +1,23 @@
 package dev.driftwood.replication.witness;
 
-import java.util.function.Consumer;
-import java.util.List;
-import java.time.Duration;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
-import dev.driftwood.net.transport.ParallelPeerQuery;
-import dev.driftwood.replication.map.Member;
-import dev.driftwood.net.transport.Address;
-import dev.driftwood.replication.map.MapCache;
-import dev.driftwood.net.identity.Identity;
-import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.Transport;
-import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Holds back a member that has just started or been paused, until it has asked whether a revival has banned it meanwhile. Thread-safe.
  *
@@ -48,7 +49,10 @@ public final class BanCheck implements AutoCloseable {
 
     static BanCheck of(Identity identity, Transport transport, MapCache maps, MonotonicClock clock) {
         return new BanCheck(clock, deadline -> {
-            List<Address> neighbours = maps.current().neighboursOf(identity.id()).stream().map(Member::address).distinct().toList();
+            List<Address> neighbours = maps.current().neighboursOf(identity.id()).stream()
+                    .map(Member::address)
+                    .distinct()
+                    .toList();
             if (ParallelPeerQuery.<Address, Boolean>of(neighbours, neighbour -> ask(transport, neighbour, deadline))
                     .await(answers -> answers.containsValue(true), deadline)
                     .containsValue(true)) {
@@ -59,11 +63,15 @@ public final class BanCheck implements AutoCloseable {
 
     private static boolean ask(Transport transport, Address neighbour, Deadline deadline) throws CallFailed {
         try {
-            return transport.call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline).getValue();
+            return transport
+                    .call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline)
+                    .getValue();
         } catch (CallFailed _) {
             // The neighbour may have closed the connection during the pause.
             var _ = deadline.pause(Transport.REDIAL_PAUSE);
-            return transport.call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline).getValue();
+            return transport
+                    .call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline)
+                    .getValue();
         }
     }
 

@@ -62,7 +62,11 @@ final class OutsideCounter implements AutoCloseable {
     }
 
     private static void warn(String verb, Path path, IOException failure) {
-        log.warn("Cannot {} {}, which shows when the data's disk is put back from an image: {}", verb, path, failure.toString());
+        log.warn(
+                "Cannot {} {}, which shows when the data's disk is put back from an image: {}",
+                verb,
+                path,
+                failure.toString());
     }
 
     /** What an earlier process noted for this member, or 0. */

@@ -1,8 +1,8 @@
 package dev.driftwood.replication.witness;
 
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.Identity;
@@ -44,7 +44,7 @@ public final class Witnesses implements AutoCloseable {
     private final RealWitnessEnvironment node;
     private final WitnessProtocol protocol;
     private final RefusedPeers refusedPeers;
-private final BanCheck banCheck;
+    private final BanCheck banCheck;
     private final PeriodicTask watch = new PeriodicTask("witness-wait", WATCH_INTERVAL, this::attendToWait);
 
     // Only the periodic task's thread uses these two.
@@ -53,9 +53,15 @@ private final BanCheck banCheck;
 
     /** Starts serving as a witness of others. {@code replicas} gives the progress of those that are running. */
     public Witnesses(
-            Identity identity, Transport transport, MapCache maps, Settings settings, Supplier<List<Progress>> replicas, MonotonicClock clock) throws IOException {
+            Identity identity,
+            Transport transport,
+            MapCache maps,
+            Settings settings,
+            Supplier<List<Progress>> replicas,
+            MonotonicClock clock)
+            throws IOException {
         this.identity = identity;
-this.banCheck = BanCheck.of(identity, transport, maps, clock);
+        this.banCheck = BanCheck.of(identity, transport, maps, clock);
         this.refusedPeers = transport.refusedPeers();
         this.node = new RealWitnessEnvironment(identity, transport, maps, settings, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
@@ -72,7 +78,7 @@ this.banCheck = BanCheck.of(identity, transport, maps, clock);
 
     /** Has the disk checked and then vouched for, in the background, given what was found on it. */
     public void start(List<Progress> found) {
-banCheck.start();
+        banCheck.start();
         if (identity.isNew()) {
             protocol.startWithNewDisk();
         } else if (Files.exists(lapseMark()) && !protocol.holdsAVote()) {
@@ -105,7 +111,8 @@ banCheck.start();
     }
 
     public boolean awaitConfirmed(long round, Deadline deadline) {
-        return TimeoutScheduler.awaitUntil(() -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline) && awaitWelcome(deadline);
+        return TimeoutScheduler.awaitUntil(() -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline)
+                && awaitWelcome(deadline);
     }
 
     /** Has a round tell of it, so that a later wait is shorter. */
@@ -151,7 +158,8 @@ banCheck.start();
         }
         reportSoon();
         Deadline deadline = Deadline.after(LONGEST_WAIT_FOR_A_ROUND);
-        return TimeoutScheduler.awaitUntil(protocol::isVouchedFor, protocol::nextConfirmation, deadline) && awaitWelcome(deadline);
+        return TimeoutScheduler.awaitUntil(protocol::isVouchedFor, protocol::nextConfirmation, deadline)
+                && awaitWelcome(deadline);
     }
 
     public boolean needsWitnesses() {
@@ -225,7 +233,7 @@ banCheck.start();
     public void close() {
         node.close();
         watch.close();
-banCheck.close();
+        banCheck.close();
     }
 
     String adviceOn(WitnessWait wait) {

@@ -106,8 +106,8 @@ class RevivalSimulationTest {
             disk.epoch = epoch.number();
             planned.forEach(group -> fence(disk, (ShardId) group, epoch));
         }
-        RevivalPlan plan =
-                RevivalPlanner.plan(cluster.survey(cluster.disks.keySet()), epoch, Set.of(), mayBeEmpty, Set.of(), Set.of());
+        RevivalPlan plan = RevivalPlanner.plan(
+                cluster.survey(cluster.disks.keySet()), epoch, Set.of(), mayBeEmpty, Set.of(), Set.of());
         assertThat(plan.revived()).as("the plan after the fences").isEqualTo(planned);
         Map<GroupId, Optional<Copy>> copies = new HashMap<>();
         plan.steps().forEach(step -> copies.put(step.group(), step.source().map(cluster::find)));

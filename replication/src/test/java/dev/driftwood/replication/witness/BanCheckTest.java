@@ -1,9 +1,11 @@
 package dev.driftwood.replication.witness;
 
-import java.time.Duration;
-import dev.driftwood.base.VirtualClock;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.VirtualClock;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
 class BanCheckTest {
     private final VirtualClock clock = new VirtualClock(0);
     private int inquiries;

@@ -1,6 +1,5 @@
 package dev.driftwood.store.shard;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
@@ -28,6 +27,7 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
