@@ -234,9 +234,6 @@ class OutOfRoomTest {
 
     /** The restart leaves the new leader unaware that its last entry is committed. */
     @Test
-    @ExpectedToFail(
-            issue = "A disk without a free byte cannot settle a write that is in doubt",
-            with = "Cannot read from")
     void aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt() throws Exception {
         Path disk = Files.createDirectory(folder.resolve("n2"));
         mountDisk(disk, "size=128m");
@@ -249,6 +246,45 @@ class OutOfRoomTest {
 
             assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
                     .contains("more");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A full disk that has missed many writes cannot settle one that is in doubt",
+            with = "Cannot read from")
+    void andThoughThatOneHasMissedMoreThanItKeptRoomFor() throws Exception {
+        mountDisk(Files.createDirectory(folder.resolve("n2")), "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            fill(cluster.node(2).folder);
+            for (int i = 0; i < 20; i++) {
+                cluster.node(0).append("more" + " ".repeat(512 << 10));
+            }
+            cluster.node(0).stop();
+            cluster.node(1).stop();
+
+            assertThat(cluster.node(1).start().query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .contains("more");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterWithoutAFreeBytePassesOnTheWriteThatOnlyItHas(boolean restarts) throws Exception {
+        mountDisk(Files.createDirectory(folder.resolve("n2")), "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            cluster.runUntil(() -> cluster.node(2).hasWitnessed(cluster.node(1)));
+            cluster.node(1).stop();
+            cluster.node(0).save("more");
+            cluster.node(0).stop();
+            Node full = cluster.node(2);
+            fill(full.folder);
+            if (restarts) {
+                full.stop();
+                full.start();
+            }
+
+            assertThat(cluster.node(1).start().items()).contains("more");
         }
     }
 

@@ -41,6 +41,7 @@ final class FollowerTracker {
 
     private final Map<NodeId, Headroom> headrooms = new ConcurrentHashMap<>();
 
+    private final Set<NodeId> failedLastCall = ConcurrentHashMap.newKeySet();
     private final Set<NodeId> askedForHeadroom = ConcurrentHashMap.newKeySet();
 
     /** Guarded by the monitor of {@link #askedForHeadroom}. */
@@ -62,6 +63,7 @@ final class FollowerTracker {
         followers.values().removeIf(follower -> !follower.isMember());
         disks.keySet().retainAll(followers.keySet());
         headrooms.keySet().retainAll(followers.keySet());
+        failedLastCall.retainAll(state.context().roster().voters());
         spare.set(null);
         NodeId node = RatisConversions.node(info.getId());
         var follower =
@@ -95,6 +97,7 @@ final class FollowerTracker {
         var _ = noteLevel(node, level);
         headrooms.put(node, headroom);
         askedForHeadroom.remove(node);
+        failedLastCall.remove(node);
     }
 
     /** Returns whether that is news. */
@@ -109,7 +112,24 @@ final class FollowerTracker {
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */
     boolean isSparedEntries(NodeId node) {
-        return isFull(node) && hasRoom();
+        return isFull(node) && hasRoom() && !isNeededToSettleDoubt(node);
+    }
+
+    /** Whether reads wait for this leader's first commit, and the other voters are not taking its entries. */
+    boolean isNeededToSettleDoubt(NodeId node) {
+        FollowerProgressPatch follower = followers.get(node);
+        var roster = state.context().roster();
+        return follower != null
+                && LeaderOperations.isInDoubt(follower.division(), state.context())
+                && roster.voters().stream()
+                                .filter(voter -> !voter.equals(node) && !failedLastCall.contains(voter))
+                                .filter(voter -> voter.equals(host.self()) || (!isFull(voter) && !isSilent(voter)))
+                                .count()
+                        < roster.majority();
+    }
+
+    void noteFailedCall(NodeId node) {
+        failedLastCall.add(node);
     }
 
     /** Whether this voter has room for more commands, and the group can do without those that have none. */

@@ -97,7 +97,9 @@ final class InboundRaftGate {
                         switch (request.getKind()) {
                             case APPEND ->
                                 append(
-                                        takeable(AppendEntriesRequestProto.parseFrom(body)),
+                                        fitting(
+                                                takeable(AppendEntriesRequestProto.parseFrom(body)),
+                                                request.getSettlesDoubt()),
                                         roundGapFor(request),
                                         deadline);
                             case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
@@ -196,6 +198,15 @@ final class InboundRaftGate {
                 : request;
     }
 
+    private AppendEntriesRequestProto fitting(AppendEntriesRequestProto request, boolean settlesDoubt) throws Refused {
+        if (request.getEntriesCount() > 0
+                && host.reserve().isExhausted()
+                && !(settlesDoubt && host.reserve().drawFor(request.getSerializedSize()))) {
+            throw new Refused("the disk is full");
+        }
+        return request;
+    }
+
     /** Waiting saves the CPU of this node and its witnesses, so it does that only if it is busy itself. */
     private Duration roundGapFor(Envelope append) {
         return Duration.ofMillis(
@@ -205,9 +216,6 @@ final class InboundRaftGate {
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Duration roundGap, Deadline deadline)
             throws Refused {
         boolean hasEntries = request.getEntriesCount() > 0;
-        if (hasEntries && host.reserve().isExhausted()) {
-            throw new Refused("the disk is full");
-        }
         if (request.getLeaderTerm() < voteGuard.lastDoubtfulTerm()) {
             throw new Refused("this replica may have voted in a later term");
         }
@@ -256,6 +264,7 @@ final class InboundRaftGate {
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request, Deadline deadline) throws Refused {
         LogPosition candidate = RatisConversions.position(request.getCandidateLastEntry());
+        voteGuard.noteCandidate(candidate);
         if (!voteGuard.maySupport(candidate)
                 || (!request.getPreVote() && request.getCandidateTerm() <= voteGuard.lastDoubtfulTerm())) {
             throw new Refused("this replica may not vote for that candidate yet");

@@ -83,16 +83,21 @@ public final class LeaderOperations {
         long term = info.getCurrentTerm();
         return commitAsLeader().or(() -> {
             ApplyContext applied = applier.context();
-            boolean isCurrent = info.isLeader() && !followers.hasRoom() && changesNothingAfter(applied);
+            boolean isCurrent =
+                    info.isLeader() && !followers.hasRoom() && changesNothingAfter(applied, division.getRaftLog());
             return isCurrent && info.getCurrentTerm() == term
                     ? Optional.of(new LogPosition(term, applied.index()))
                     : Optional.empty();
         });
     }
 
+    /** Whether a new leader has an earlier write, and cannot tell if that is committed. */
+    static boolean isInDoubt(RaftServer.Division leader, ApplyContext applied) {
+        return !leader.getInfo().isLeaderReady() && !changesNothingAfter(applied, leader.getRaftLog());
+    }
+
     /** Each leader's first entry repeats the configuration. */
-    private boolean changesNothingAfter(ApplyContext applied) {
-        RaftLog entries = division.getRaftLog();
+    private static boolean changesNothingAfter(ApplyContext applied, RaftLog entries) {
         try {
             for (long index = entries.getNextIndex() - 1; index > applied.index(); index--) {
                 LogEntryProto entry = entries.get(index);

@@ -169,7 +169,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 || !own.maySupport(RatisConversions.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
-        if (!host.reserve().hasRoomToLead()) {
+        if (!own.hasRoomToLead()) {
             throw new Undelivered("this replica could not write its first entry, and would have to close");
         }
         NodeId voter = recipient(request.getServerRequest());
@@ -249,12 +249,14 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                     .setFirstNeeded(followers.firstNeeded(true))
                     .setRoundGapMillis((int) followers.roundGap().toMillis())
                     .setIsCatchUp(message instanceof AppendEntriesRequestProto append && isCatchUp(peer, append))
+                    .setSettlesDoubt(kind == Envelope.Kind.APPEND && followers.isNeededToSettleDoubt(peer))
                     .build();
             Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());
             return reply;
         } catch (CallFailed e) {
+            followers.noteFailedCall(peer);
             throw undelivered(e);
         }
     }

@@ -40,6 +40,9 @@ public final class VoteGuard {
     private final PriorIncarnation predecessor;
     private volatile LogPosition acknowledged = LogPosition.NONE;
 
+    /** Where its log ended when a candidate last had a shorter one. */
+    private volatile LogPosition aheadAt = LogPosition.NONE;
+
     VoteGuard(
             ReplicaHost host,
             RaftServer.Division division,
@@ -66,6 +69,19 @@ public final class VoteGuard {
         return host.witnesses().isCleared(folder.group())
                 && predecessor.allows(candidate)
                 && host.witnesses().maySupport(folder.group(), candidate);
+    }
+
+    void noteCandidate(LogPosition candidate) {
+        LogPosition end = end();
+        if (LogPosition.BY_AGE.compare(candidate, end) < 0) {
+            aheadAt = end;
+        }
+    }
+
+    /** Whether it could write a leader's first entry. It takes the last of the room only if the others cannot win without it. */
+    boolean hasRoomToLead() {
+        return host.reserve().hasRoomToLead()
+                || (aheadAt.equals(end()) && host.reserve().drawFor(0));
     }
 
     /** Whether it is empty, though its group {@linkplain GroupPlacement#hasHistory is not}. */

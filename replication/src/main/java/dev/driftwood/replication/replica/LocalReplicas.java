@@ -53,6 +53,9 @@ public final class LocalReplicas implements AutoCloseable {
 
     private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofSeconds(1);
 
+    /** RocksDB writes a new manifest, its options and its diary. */
+    private static final long OPENING_BYTES = 96 << 10;
+
     /** Each reads its whole log, and waits for a dozen syncs. */
     private static final int OPENED_AT_ONCE = 6;
 
@@ -159,6 +162,7 @@ public final class LocalReplicas implements AutoCloseable {
     private Progress openSaved(ReplicaFolder folder) throws IOException {
         LocalReplica opened = running.get(folder.group());
         if (opened == null) {
+            var _ = host.reserve().drawFor(OPENING_BYTES);
             folder.settle();
         }
         if (folder.isRemoved()) {
@@ -285,7 +289,7 @@ public final class LocalReplicas implements AutoCloseable {
     private synchronized void reopen(LocalReplica replica, boolean despiteDamage) throws IOException {
         if (isCurrent(replica)) {
             closeToReopen(replica);
-            if (host.reserve().isExhausted()) {
+            if (!host.reserve().drawFor(OPENING_BYTES)) {
                 log.warn("The replica of {} stays closed until the disk has room", replica.group());
             } else {
                 open(replica.folder(), despiteDamage);
@@ -365,9 +369,9 @@ public final class LocalReplicas implements AutoCloseable {
                 && host.witnesses().isCleared()
                 && host.witnesses().isVouchedFor()
                 && nextOpening.hasPassed()
-                && !(reopening.containsKey(group)
-                        ? host.reserve().isExhausted()
-                        : host.reserve().isFull());
+                && (reopening.containsKey(group)
+                        ? host.reserve().drawFor(OPENING_BYTES)
+                        : !host.reserve().isFull());
     }
 
     boolean isCurrent(LocalReplica replica) {

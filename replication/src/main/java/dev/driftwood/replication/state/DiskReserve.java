@@ -3,9 +3,7 @@ package dev.driftwood.replication.state;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -27,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>So the cluster's own writes stop while there is still room to delete, to expire and to settle. A disk becomes full
  * only if something else fills it. Even then elections go on, because a group without a leader cannot serve reads. Their
  * room is a file of ballast, so that nothing else on the machine can take it. It is given up a little at a time, or
- * whatever is filling the disk would take that too.
+ * whatever is filling the disk would take that too. A program that goes on writing gets all of it in the end, so a second
+ * file is given up only to a write without which a group could not serve reads, and just before that write.
  */
 public final class DiskReserve {
     private static final Logger log = LoggerFactory.getLogger(DiskReserve.class);
@@ -45,6 +44,14 @@ public final class DiskReserve {
     /** Enough for a new leader's first entry, which cannot wait for the next slice. */
     private static final long CRUMB_BYTES = 256 << 10;
 
+    private static final long LAST_BALLAST_BYTES = 8 * MIB;
+
+    /** A log's segment grows by 16 KiB at a time, and a file system gives back only whole blocks. */
+    private static final long SLACK_OF_A_WRITE_BYTES = 24 << 10;
+
+    /** Less than this may have been drawn for the writes of other groups. */
+    private static final long UNCLAIMED_ABOVE_BYTES = MIB;
+
     /** However large the reserve is set, a small disk still gives most of its room to data. */
     private static final int MAX_SHARE_OF_DISK = 4;
 
@@ -55,19 +62,22 @@ public final class DiskReserve {
     private final long criticalBytes;
     private volatile long lastUsableBytes;
     private volatile int replicas = 1;
-    private final Path ballast;
+    private final Ballast ballast;
+    private final Ballast lastBallast;
     private final Path folder;
     private volatile boolean full;
     private Deadline nextReplenishing = Deadline.after(Duration.ZERO);
     private Deadline nextSlice = Deadline.after(Duration.ZERO);
 
     public DiskReserve(Path folder, long configuredBytes) throws IOException {
-        ballast = folder.resolve("ballast");
+
         this.folder = folder;
         reserveBytes = sizeOn(folder, configuredBytes);
         criticalBytes = Math.min(reserveBytes, CRITICAL_BELOW_BYTES);
+        ballast = new Ballast(folder.resolve("ballast"), BALLAST_BYTES);
+        lastBallast = new Ballast(folder.resolve("last-ballast"), LAST_BALLAST_BYTES);
         lastUsableBytes = usableBytes();
-        if (ballast.toFile().length() != BALLAST_BYTES) {
+        if (ballast.missingBytes() + lastBallast.missingBytes() > 0) {
             full = true;
             replenish();
         }
@@ -143,6 +153,18 @@ public final class DiskReserve {
         return usableBytes() >= CRUMB_BYTES / 2;
     }
 
+    /** Makes room for a write that a group needs before it can serve reads. Returns whether there is enough. Make the write at once. */
+    public boolean drawFor(long bytes) {
+        long needed = bytes + SLACK_OF_A_WRITE_BYTES;
+        if (usableBytes() < needed + UNCLAIMED_ABOVE_BYTES) {
+            synchronized (this) {
+                full = true;
+                (ballast.bytes() >= needed ? ballast : lastBallast).release(needed);
+            }
+        }
+        return usableBytes() > bytes + SLACK_OF_A_WRITE_BYTES / 2;
+    }
+
     /** What {@link #isFull} last found. */
     public boolean wasFull() {
         return full;
@@ -158,11 +180,9 @@ public final class DiskReserve {
         if (!full || !nextReplenishing.hasPassed() || usableBytes() < ROOMY_ABOVE_BYTES) {
             return;
         }
-        try (var out = new FileOutputStream(ballast.toFile())) {
-            byte[] block = new byte[MIB];
-            for (int written = 0; written < BALLAST_BYTES; written += MIB) {
-                out.write(block);
-            }
+        try {
+            lastBallast.refill();
+            ballast.refill();
             full = false;
         } catch (IOException _) {
             nextReplenishing = Deadline.after(REST_AFTER_REFUSAL);
@@ -177,18 +197,10 @@ public final class DiskReserve {
         }
         long usable = usableBytes();
         if (usable < CRUMB_BYTES / 2) {
-            release(CRUMB_BYTES);
+            ballast.release(CRUMB_BYTES);
         } else if (usable < EXHAUSTED_BELOW_BYTES + SLICE_BYTES && nextSlice.hasPassed()) {
             nextSlice = Deadline.after(SLICE_INTERVAL);
-            release(SLICE_BYTES);
-        }
-    }
-
-    private void release(long bytes) {
-        try (var file = new RandomAccessFile(ballast.toFile(), "rw")) {
-            file.setLength(Math.max(0, file.length() - bytes));
-        } catch (IOException e) {
-            log.warn("Cannot shorten {}: {}", ballast, e.toString());
+            ballast.release(SLICE_BYTES);
         }
     }
 
