@@ -54,9 +54,13 @@ final class PutOperations {
             new SelfMoveGuard(storage.store()).noteCopyElsewhere(named.object(), request, caller, Api.deadline());
             return copied;
         }
-        // That is how a version is restored. One with an id stays, so it may as well be the current one.
+        // That is how an older version is restored, which is no move.
+        if (!named.object().place().isLatest()) {
+            return copy(request, putFor(name, request, condition, named, Map.of()), named, deadline);
+        }
+        // A version with an id stays, so the current one may be restored too.
         boolean replacesMetadata = request.header(DIRECTIVE).orElse("").equals("REPLACE");
-        if (!named.object().place().isLatest() || (CopySource.versionIn(request).orElse(0) != 0 && !replacesMetadata)) {
+        if (CopySource.versionIn(request).orElse(0) != 0 && !replacesMetadata) {
             PutRequest put = putFor(name, request, condition, named, SelfMoveGuard.admitCopy(request, caller));
             return copy(request, put, named, deadline);
         }

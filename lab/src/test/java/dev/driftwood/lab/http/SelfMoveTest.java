@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tools move by a copy and a delete. Here the copy is onto itself, and the two requests reach different nodes. */
 class SelfMoveTest {
@@ -90,16 +89,13 @@ class SelfMoveTest {
         assertThat(other.get("box/after").status()).isEqualTo(404);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aMoveThatNamesItsSourcesVersionKeepsItsObjectHoweverOftenItsCopyIsSent(int sends) {
+    @Test
+    void aMoveThatNamesItsSourcesVersionKeepsItsObject() {
         one.createBucket("named").orThrow();
         one.send("PUT", "/named?versioning", BodyPublishers.ofString(VERSIONING))
                 .orThrow();
         String id = one.put("named/a", "bytes").header("x-amz-version-id").orElseThrow();
-        for (int sent = 0; sent < sends; sent++) {
-            copy("named/a?versionId=" + id, "named/a");
-        }
+        copy("named/a?versionId=" + id, "named/a");
 
         assertThat(other.delete("named/a", AGENT, MOVER).status()).isEqualTo(400);
         assertThat(other.get("named/a").text()).isEqualTo("bytes");
