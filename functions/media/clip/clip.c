@@ -23,10 +23,21 @@ struct clip {
   int width, height;  // Of the first picture given, before it was turned upright.
 };
 
+// FFmpeg closes an MPEG stream's parser before it gives the last packet. If no other tells the size, the track has none yet.
+static void complete_frame_size(container *file) {
+  AVCodecParameters *track = file->track->codecpar;
+  if (track->width > 0) return;
+  frame_shape shape = read_frame_shape(file);
+  track->width = shape.width;
+  track->height = shape.height;
+  container_rewind(file);
+}
+
 clip *clip_open(reader source) {
   clip *self = dw_alloc(sizeof *self);
   container_open(&self->file, source, "an MP4, MOV, WebM, AVI or MPEG clip, or a motion photo");
   container_select_decodable(&self->file, AVMEDIA_TYPE_VIDEO, find_video_decoder);
+  complete_frame_size(&self->file);
   const AVStream *track = self->file.track;
   require_decodable_size(&source, track->codecpar->width, track->codecpar->height, MAX_FRAME_PIXELS);
   const AVDOVIDecoderConfigurationRecord *dolby = (const void *)track_side_data(track, AV_PKT_DATA_DOVI_CONF);
