@@ -1,14 +1,18 @@
 #include "clip/frame_header.h"
 
+#include <libavcodec/defs.h>
+#include <string.h>
+
 #include "io/bytes.h"
 
 // The track's parameters say, in the two low bits of this byte, how long the length before each NAL unit is.
 enum { H264_LENGTH_SIZE_AT = 4, HEVC_LENGTH_SIZE_AT = 21 };
 
 enum { H264_ORDINARY_SLICE = 1, H264_IDR_SLICE = 5, H264_B_SLICE = 1, H264_I_SLICE = 2, H264_SLICE_KINDS = 5 };
-enum { HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31, HEVC_PREFIX_SEI = 39 };
+enum { HEVC_RADL_N = 6, HEVC_RADL_R = 7, HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31, HEVC_PREFIX_SEI = 39 };
+enum { H264_SEI = 6, RECOVERY_POINT = 6, END_OF_MESSAGES = 0x80 };
 enum { ALPHA_CHANNEL_INFO = 165, MOST_ALPHA_INFO_BYTES = 6 };
-enum { MPEG2_PICTURE = 0, MPEG2_SEQUENCE = 0xB3, MPEG4_PICTURE = 0xB6 };
+enum { MPEG2_PICTURE = 0, MPEG2_SEQUENCE = 0xB3, MPEG2_GROUP = 0xB8, MPEG4_PICTURE = 0xB6 };
 enum { MPEG2_B_PICTURE = 3, MPEG4_B_PICTURE = 2 };
 
 static bool is_h264_slice(const uint8_t *unit) {
@@ -51,17 +55,19 @@ static frame_header h264_header(const uint8_t *slice) {
   int code = slice[1] & 0x7F, zeros = __builtin_clz(code) - 25, type = (code >> (6 - 2 * zeros)) - 1;
   bool is_idr = (slice[0] & 31) == H264_IDR_SLICE;
   return (frame_header){.is_predicted = !is_idr && type % H264_SLICE_KINDS != H264_I_SLICE, .is_idr = is_idr,
-                        .is_bidirectional = type % H264_SLICE_KINDS == H264_B_SLICE};
+                        .is_bidirectional = type % H264_SLICE_KINDS == H264_B_SLICE, .is_reference = slice[0] >> 5 != 0};
 }
 
 // After two bytes, a predicted frame's first slice has a set bit and two Exp-Golomb numbers: those of its parameters and of its
 // type, which for B is a single set bit. FFmpeg pads every packet, so those bytes can be read.
 static frame_header hevc_header(const uint8_t *slice) {
   if (slice == NULL) return (frame_header){0};
-  bool is_predicted = (slice[0] >> 1 & 63) < HEVC_FIRST_KEYFRAME_SLICE;
+  int type = slice[0] >> 1 & 63;
+  bool is_predicted = type < HEVC_FIRST_KEYFRAME_SLICE;
   uint32_t bits = (uint32_t)(slice[2] << 8 | slice[3]) << 17;
   bool is_b = bits != 0 && bits << (2 * __builtin_clz(bits) + 1) >> 31;
-  return (frame_header){.is_predicted = is_predicted, .is_bidirectional = is_predicted && is_b, .temporal_layer = slice[1] & 7};
+  return (frame_header){.is_predicted = is_predicted, .is_bidirectional = is_predicted && is_b, .temporal_layer = slice[1] & 7,
+                        .is_decodable_leader = type == HEVC_RADL_N || type == HEVC_RADL_R};
 }
 
 // From the top bit: marker (2) | profile (2) | one more bit in profile 3 | repeats an earlier frame | is predicted.
@@ -77,10 +83,19 @@ static frame_header vp8_header(uint8_t first) {
 
 static bool is_mpeg2_picture_or_sequence(const uint8_t *unit) { return unit[0] == MPEG2_PICTURE || unit[0] == MPEG2_SEQUENCE; }
 
+static bool is_mpeg2_picture_or_group(const uint8_t *unit) { return unit[0] == MPEG2_PICTURE || unit[0] == MPEG2_GROUP; }
+
+// A group's header is  time code (25 bits) | is closed | has lost what it refers to.
+static bool begins_closed_group(const AVPacket *packet) {
+  const uint8_t *unit = first_unit(packet, is_mpeg2_picture_or_group);
+  return unit != NULL && unit[0] == MPEG2_GROUP && (unit[4] & 0x60) == 0x40;
+}
+
 // Decoding needs the header of a sequence, unless the track's parameters hold that.
 static frame_header mpeg2_header(const AVCodecParameters *track, const AVPacket *packet) {
   const uint8_t *unit = first_unit(packet, is_mpeg2_picture_or_sequence);
   return (frame_header){.is_predicted = unit == NULL || (unit[0] != MPEG2_SEQUENCE && track->extradata_size == 0),
+                        .is_closed = begins_closed_group(packet),
                         .is_bidirectional = unit != NULL && unit[0] == MPEG2_PICTURE && (unit[2] >> 3 & 7) == MPEG2_B_PICTURE};
 }
 
@@ -130,4 +145,32 @@ frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *p
     case AV_CODEC_ID_MPEG4: return mpeg4_header(packet);
     default: return (frame_header){0};
   }
+}
+
+bool is_decodable_from(const AVCodecParameters *track, const AVPacket *keyframe, const AVPacket *leading) {
+  frame_header first = read_frame_header(track, keyframe);
+  return first.is_idr || first.is_closed || read_frame_header(track, leading).is_decodable_leader;
+}
+
+// Each message is  type | length | contents, and a recovery point's begin with the count, as an Exp-Golomb number. Only short
+// messages come before it, so this reads no further than FFmpeg pads a packet. A 3 after two zeros is no part of them.
+static int recovery_count_in(const uint8_t *unit) {
+  if ((unit[0] & 31) != H264_SEI) return -1;
+  uint8_t messages[AV_INPUT_BUFFER_PADDING_SIZE] = {0};
+  int length = 0;
+  for (int i = 1; i < AV_INPUT_BUFFER_PADDING_SIZE; i++) {
+    if (i < 3 || memcmp(unit + i - 2, "\0\0\3", 3) != 0) messages[length++] = unit[i];
+  }
+  for (int at = 0; at + 6 <= length && messages[at] != END_OF_MESSAGES; at += 2 + messages[at + 1]) {
+    uint32_t bits = big32(messages + at + 2);
+    if (messages[at] == RECOVERY_POINT && bits > UINT16_MAX) return (bits >> (31 - 2 * __builtin_clz(bits))) - 1;
+  }
+  return -1;
+}
+
+static bool is_recovery_point(const uint8_t *unit) { return recovery_count_in(unit) >= 0; }
+
+int frames_to_recover(const AVCodecParameters *track, const AVPacket *packet) {
+  const uint8_t *unit = track->codec_id == AV_CODEC_ID_H264 ? first_slice(track, packet, H264_LENGTH_SIZE_AT, is_recovery_point) : NULL;
+  return unit == NULL ? -1 : recovery_count_in(unit);
 }

@@ -112,6 +112,7 @@ static AVPacket *read_stored_packet(timeline *self) {
   if (alpha.size > 0) header.is_predicted |= read_frame_header(self->file->track->codecpar, &alpha).is_predicted;
   if (header.is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
   if (header.is_hidden) packet->flags |= AV_PKT_FLAG_DISCARD;
+  intra_refresh_mark(&self->refresh, self->file->track->codecpar, packet);
 
   size_t size;
   const uint8_t *announced = av_packet_get_side_data(packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
@@ -149,30 +150,55 @@ static AVPacket *read_keyframe(timeline *self) {
   return packet;
 }
 
-static int64_t time_of_first_keyframe(timeline *self) {
+// In following an edit, FFmpeg may leave out the clip's true start.
+static void note_seek(timeline *self, bool is_rewound) {
+  bool may_lack_start = self->has_one_edit && !is_cut_up(self) && !self->file->has_fragments;
+  self->refresh = intra_refresh_after_seek(is_rewound && !may_lack_start);
+  self->latest = 0;
+}
+
+static void rewind_track(timeline *self) {
+  container_rewind(self->file);
+  note_seek(self, true);
+}
+
+// Of the keyframe that was just read, and those frames before it that decoding from there gives.
+static int64_t earliest_time_from(timeline *self, const AVPacket *keyframe) {
+  int64_t time = keyframe->pts;
+  bool had_clock_jumped = self->has_clock_jumped;
+  AVPacket *packet = NULL;
+  while (reorders_frames(self->file) && (packet = read_packet(self)) != NULL && packet->pts < keyframe->pts) {
+    if (is_visible(packet) && is_decodable_from(self->file->track->codecpar, keyframe, packet)) time = FFMIN(time, packet->pts);
+    av_packet_free(&packet);
+  }
+  av_packet_free(&packet);
+  self->has_clock_jumped = had_clock_jumped;
+  return time;
+}
+
+static int64_t time_of_first_frame(timeline *self) {
   AVPacket *first = read_keyframe(self);
   if (first == NULL && self->lacks_times && self->retiming == NULL) return AV_NOPTS_VALUE;
   if (first == NULL) container_fail_corrupt(self->file, "it has no keyframe");
-  int64_t time = is_visible(first) || container_is(self->file, "mov") ? first->pts : FFMAX(0, first->pts);
+  int64_t time = is_visible(first) || container_is(self->file, "mov") ? earliest_time_from(self, first) : FFMAX(0, first->pts);
   av_packet_free(&first);
   return time;
 }
 
-// Returns when the first keyframe is really shown.
+// Returns when the first frame is really shown.
 static int64_t start_retiming(timeline *self) {
   AVPacket *first;
-  container_rewind(self->file);
-  self->latest = 0;
+  rewind_track(self);
   self->is_after_keyframe = false;
   while ((first = read_stored_packet(self)) != NULL && !is_keyframe(first)) av_packet_free(&first);
   if (first == NULL) container_fail_corrupt(self->file, "it has no keyframe");
   self->retiming = retiming_new(self->file, first, self->lacks_times);
   av_packet_free(&first);
-  container_rewind(self->file);
-  return time_of_first_keyframe(self);
+  rewind_track(self);
+  return time_of_first_frame(self);
 }
 
-// For an open timeline. Frames that are shown before the first keyframe refer to what was cut off, so the clip begins after them.
+// For an open timeline. The clip begins after those frames before its first keyframe that refer to what was cut off.
 static void retime(timeline *self) {
   int64_t first = start_retiming(self);
   if (is_cut_up(self) || first <= self->start) return;
@@ -204,9 +230,10 @@ static timeline open_following(container *file, bool follows_one_edit) {
     self.declared_ms = FFMAX(self.declared_ms, in_milliseconds(&self, shown_at(last, last->to)));
     container_ignore_edits(file);
   }
+  note_seek(&self, true);
   // Unless the demuxer follows an edit list, only the first packet tells.
   if (self.start == AV_NOPTS_VALUE || !container_is(file, "mov") || is_cut_up(&self)) {
-    self.start = time_of_first_keyframe(&self);
+    self.start = time_of_first_frame(&self);
     if (self.lacks_times) self.start = start_retiming(&self);
   }
   if (file->has_fragments && !is_cut_up(&self) && self.start < 0) {
@@ -285,7 +312,8 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
     }
     // What follows the keyframe but is shown before it may refer to frames that we have not read. MPEG-4's decoder drops that
     // itself, and has to, since the keyframe's packet may hold the first of those frames.
-    if (excerpt->packet_count > 0 && packet->pts < excerpt->packets[0]->pts) {
+    if (excerpt->packet_count > 0 && packet->pts < excerpt->packets[0]->pts &&
+        !is_decodable_from(self->file->track->codecpar, excerpt->packets[0], packet)) {
       if (self->file->track->codecpar->codec_id != AV_CODEC_ID_MPEG4) {
         av_packet_free(&packet);
         continue;
@@ -305,14 +333,20 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
   return later > 0;
 }
 
+// Returns false if it went to the start instead.
+static bool seek(timeline *self, int64_t time) {
+  bool is_found = container_seek(self->file, time);
+  note_seek(self, !is_found);
+  return is_found;
+}
+
 // A demuxer may land too late: its index is in the order of decoding, and knows nothing of edit lists. So callers step
 // further back each time, and in the end read from the start. Returns false once there is nowhere left to go.
 static bool step_back(timeline *self, int64_t time, int step) {
-  self->latest = 0;
-  if (step == 0) return container_seek(self->file, FFMAX(time, self->start));
+  if (step == 0) return seek(self, FFMAX(time, self->start));
   int64_t from = av_sat_sub64(time, in_track_units(self, (int64_t)FIRST_STEP_BACK_MS << (step - 1)));
-  if (from > self->start && step < MAX_STEPS_BACK) return container_seek(self->file, from);
-  container_rewind(self->file);
+  if (from > self->start && step < MAX_STEPS_BACK) return seek(self, from);
+  rewind_track(self);
   return false;
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "clip/edit_list.h"
+#include "clip/intra_refresh.h"
 #include "clip/retiming.h"
 #include "io/memory.h"
 
@@ -22,6 +23,7 @@ typedef struct {
   bool has_one_edit;
   retiming *retiming;  // NULL until packets have shown that their times are not those at which their frames appear.
   bool lacks_times;    // In a broadcast: a frame that could be shown had none of its own.
+  intra_refresh refresh;
   bool is_after_keyframe;
   bool has_clock_jumped;  // In a broadcast. Nothing beyond that place is read.
   bool has_passed_frames;  // That are shown, on the way to the latest keyframe.
