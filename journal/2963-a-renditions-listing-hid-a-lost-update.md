@@ -7,10 +7,12 @@
 **Cause.** The opener [repeats a rendition's listings](2612-a-lock-missed-a-renditions-listing.md), and kept only its own, newer page. A difference set a flag that only a lock's check read.
 The check of a key that was listed and then written saw the newer page, with which the key agreed.
 
-**Fix.** The flag is gone. Such a listing is a page of the `ReadSet` like any other, with unknown content. It covers every key that the listing could have reached, and no check agrees with it.
+**A fix that failed.** We first kept such a listing as a page of unknown content, with which no key agrees, to save room in stored renditions. An outside test of that fix uploaded
+seven keys a second into the folder. An opener that wrote another key there was run again until it timed out.
 
-**Not chosen.** Keeping each page's keys with the rendition, so that only the written key is compared. That is up to 16 KB for each of 256 listings, with every stored rendition.
+**Fix.** A rendition keeps the hashes of each page with its dependencies. If the listing has changed, that page joins the opener's `ReadSet`, and a written key is compared with it like with any other.
+Beyond 128 KiB of dependencies, which is about 10,000 listed keys, a page is unknown as above.
 
-**Test.** `OvertakenCallsTest.aPutThatARenditionsListingMissedIsNotLost`.
+**Tests.** `OvertakenCallsTest.aPutThatARenditionsListingMissedIsNotLost` and `aPutOfAnotherKeyThatItMissedCostsNoSecondRun`.
 
-**Cost.** A function that writes into a folder which its rendition has listed is run again if anything there changed while that rendition was computed. A continuation has a new field.
+**Cost.** A stored rendition has about 10 more bytes for each key that it listed. Beyond that bound, a function that writes among the listed keys is run again if any of them changed while the rendition was computed.

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.overlay;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.Reads;
@@ -167,9 +168,20 @@ public final class ReadSet {
                 key, (_, seen) -> seen.toBuilder().setWasListedOtherwise(true).build());
     }
 
-    /** For a listing that the run has been shown in a state that is not known. No check of it will pass, nor of a key within it. */
-    public void noteUnknownPage(Effect.List list) {
-        add(ShownPage.unknown(list));
+    /** What a listing has shown, for whoever uses the result of the run that made it. */
+    public static ByteString pageOf(Effect.List list, EffectAnswer answer) {
+        return answer instanceof EffectAnswer.Listing listing
+                ? ShownPage.of(list, list.isProbe(), List.of(), listing).page().toByteString()
+                : ByteString.EMPTY;
+    }
+
+    /**
+     * For another run's listing, which this one depends on and which has changed. No check of its listings will pass.
+     *
+     * @param shown from {@link #pageOf}. If it is empty, no check of a key within the listing will pass either
+     */
+    public void noteOutdatedPage(Effect.List list, ByteString shown) {
+        add(shown.isEmpty() ? ShownPage.unknown(list) : ShownPage.outdated(shown));
     }
 
     long heapBytes() {

@@ -3,6 +3,8 @@ package dev.driftwood.continuation.overlay;
 import static dev.driftwood.continuation.overlay.KeyOrder.BY_UTF8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.ListedPage;
@@ -27,7 +29,15 @@ record ShownPage(ListedPage page) {
 
     /** It covers every key that the listing could have reached, and agrees with nothing. */
     static ShownPage unknown(Effect.List list) {
-        return new ShownPage(blankFor(list).setIsUnknown(true).build());
+        return new ShownPage(blankFor(list).setIsUnknown(true).setIsOutdated(true).build());
+    }
+
+    static ShownPage outdated(ByteString shown) {
+        try {
+            return new ShownPage(ListedPage.newBuilder().mergeFrom(shown).setIsOutdated(true).build());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("a listed page is malformed", e);
+        }
     }
 
     private static ListedPage.Builder blankFor(Effect.List list) {
@@ -107,7 +117,7 @@ record ShownPage(ListedPage page) {
 
     /** @param now a later answer to its question */
     boolean isOutdatedBy(EffectAnswer now) {
-        return page.getIsUnknown()
+        return page.getIsOutdated()
                 || !(now instanceof EffectAnswer.Listing listing && showsTheSameAs(showing(listing).page));
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.overlay.Overlay;
+import dev.driftwood.continuation.overlay.ReadSet;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.CaptureProgress;
@@ -13,6 +14,7 @@ import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Prefixes;
 import dev.driftwood.invocation.wire.RecordedAnswer;
 import dev.driftwood.store.object.StoreException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -27,6 +29,9 @@ import java.util.stream.Gatherers;
 public record RenditionDependencies(StoreEffects store, Function<String, Optional<Code>> functions) {
     /** They travel with the continuation, and every request for the rendition repeats them all. */
     public static final int MAX_COUNT = 256;
+
+    /** About ten full pages. Beyond it, only digests are kept. */
+    private static final int MAX_BYTES_WITH_PAGES = 128 << 10;
 
     private static final int CHECKED_AT_ONCE = 16;
 
@@ -59,6 +64,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
                     .setAfter(after)
                     .setLimit(limit)
                     .setAsFolder(asFolder);
+            dependency.setPage(ReadSet.pageOf((Effect.List) question, answer));
         } else {
             dependency.setKey(question.key());
         }
@@ -81,12 +87,15 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     static CaptureProgress merge(CaptureProgress progress, CaptureProgress more) {
         CaptureProgress.Builder merged = progress.toBuilder();
         boolean areTooMany = progress.getHasTooManyDependencies() || more.getHasTooManyDependencies();
+        int bytes = progress.getDependenciesList().stream().mapToInt(Dependency::getSerializedSize).sum();
         for (Dependency dependency : more.getDependenciesList()) {
-            if (merged.getDependenciesList().contains(dependency)) {
+            Dependency bare = dependency.toBuilder().clearPage().build();
+            if (!Collections.disjoint(merged.getDependenciesList(), List.of(dependency, bare))) {
                 continue;
             }
             if (merged.getDependenciesCount() < MAX_COUNT) {
-                merged.addDependencies(dependency);
+                bytes += dependency.getSerializedSize();
+                merged.addDependencies(bytes <= MAX_BYTES_WITH_PAGES ? dependency : bare);
             } else {
                 areTooMany = true;
             }

@@ -174,7 +174,7 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                     && !RenditionDependencies.digestOf(lookUp.of(question)).equals(read.getAnswerDigest())
                     && !new RenditionDependencies(store, _ -> Optional.empty())
                             .areCurrent(List.of(read), Grants.of(order.getCode()))) {
-                overlay.reads().noteUnknownPage(list);
+                overlay.reads().noteOutdatedPage(list, read.getPage());
             }
         }
         return Optional.empty();

@@ -158,6 +158,15 @@ class OvertakenCallsTest {
         assertThat(cluster.text(folder + "in/a")).isEqualTo("a;");
     }
 
+    @Test
+    void aPutOfAnotherKeyThatItMissedCostsNoSecondRun() throws Exception {
+        put("in/a", "");
+
+        overtaken("render ~in/ put ~in/index", Tripwire.Step.AFTER_OPENING_A_RENDITION, () -> put("in/b", ""));
+
+        assertThat(cluster.text(folder + "in/index")).isEqualTo("a;");
+    }
+
     /** The opener's own page of the folder is full before it reaches what the rendition is shown. */
     @ParameterizedTest
     @ValueSource(strings = {"narrow", "nested"})
