@@ -4,6 +4,7 @@ import dev.driftwood.invocation.trigger.EventSender.Result;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.outbox.OutboxView;
@@ -47,7 +48,7 @@ final class TriggerDispatcher {
 
     private record QueueId(GroupId shard, long term, long subscription) {}
 
-    private static final class SendWindow {
+    private final class SendWindow {
         int sending;
         long opensAtNanos;
         OptionalLong lastTurnAtNanos = OptionalLong.empty();
@@ -77,7 +78,7 @@ final class TriggerDispatcher {
 
         private double nanosOverdue(double perSecond, long now) {
             return lastTurnAtNanos.isEmpty()
-                    ? (now - madeAtNanos) - phase * 1e9 * Math.max(0, 1 / perSecond - 1)
+                    ? (now - madeAtNanos) - (leadsFirstShard ? 0 : phase) * 1e9 * Math.max(0, 1 / perSecond - 1)
                     : (now - lastTurnAtNanos.getAsLong()) - 1e9 / perSecond;
         }
     }
@@ -94,6 +95,9 @@ final class TriggerDispatcher {
     private final Map<Long, SendWindow> windows = new HashMap<>();
     private int sendingWalked;
 
+    /** That one node takes its first turn at once, so that slow work is seen to begin. */
+    private boolean leadsFirstShard;
+
     /** When each place that a walk has used may be used again. */
     private final List<Long> restsEndAtNanos = new ArrayList<>();
 
@@ -107,6 +111,7 @@ final class TriggerDispatcher {
 
     /** Starts what may be started, and returns whether an event waits that may soon be started too. It never waits. */
     synchronized boolean dispatch(List<OutboxSummary> outboxes) {
+        leadsFirstShard = outboxes.stream().anyMatch(led -> led.replica().context().range().first() == HashRange.ALL.first());
         Map<QueueId, Replica> waiting = queuesIn(outboxes);
         Map<Long, Double> rates = new HashMap<>();
         waiting.keySet().removeIf(id -> rates.computeIfAbsent(id.subscription(), sender::rateOf) == 0);

@@ -102,6 +102,16 @@ class TriggerDispatcherTest {
     }
 
     @Test
+    void theLeaderOfTheFirstShardBeginsAtOnceHoweverLowTheRate() {
+        rate = 1e-6;
+        IntStream.range(0, 5).forEach(key -> write("box/" + key, 1));
+
+        runFor(Duration.ofSeconds(1));
+
+        assertThat(sent).hasSize(1);
+    }
+
+    @Test
     void aRateIsKeptAndAPauseSavesUpNoBurst() {
         IntStream.range(0, 200).forEach(key -> write("box/" + key, 1));
         rate = 10;
