@@ -29,12 +29,14 @@ record ShownPage(ListedPage page) {
 
     /** It covers every key that the listing could have reached, and agrees with nothing. */
     static ShownPage unknown(Effect.List list) {
-        return new ShownPage(blankFor(list).setIsUnknown(true).setIsOutdated(true).build());
+        return new ShownPage(
+                blankFor(list).setIsUnknown(true).setIsOutdated(true).build());
     }
 
     static ShownPage outdated(ByteString shown) {
         try {
-            return new ShownPage(ListedPage.newBuilder().mergeFrom(shown).setIsOutdated(true).build());
+            return new ShownPage(
+                    ListedPage.newBuilder().mergeFrom(shown).setIsOutdated(true).build());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("a listed page is malformed", e);
         }

@@ -87,7 +87,9 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     static CaptureProgress merge(CaptureProgress progress, CaptureProgress more) {
         CaptureProgress.Builder merged = progress.toBuilder();
         boolean areTooMany = progress.getHasTooManyDependencies() || more.getHasTooManyDependencies();
-        int bytes = progress.getDependenciesList().stream().mapToInt(Dependency::getSerializedSize).sum();
+        int bytes = progress.getDependenciesList().stream()
+                .mapToInt(Dependency::getSerializedSize)
+                .sum();
         for (Dependency dependency : more.getDependenciesList()) {
             Dependency bare = dependency.toBuilder().clearPage().build();
             if (!Collections.disjoint(merged.getDependenciesList(), List.of(dependency, bare))) {

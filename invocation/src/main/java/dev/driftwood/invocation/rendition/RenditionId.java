@@ -28,7 +28,8 @@ record RenditionId(String hex) {
     String etag(List<Dependency> dependencies) {
         ByteString digest = ByteString.EMPTY;
         for (Dependency dependency : dependencies) {
-            digest = RequestDigests.of(digest, "", dependency.toBuilder().clearPage().build().toByteString());
+            digest = RequestDigests.of(
+                    digest, "", dependency.toBuilder().clearPage().build().toByteString());
         }
         return digest.isEmpty() ? hex : hex + "-" + hexOf(digest);
     }

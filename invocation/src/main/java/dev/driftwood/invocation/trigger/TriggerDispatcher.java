@@ -111,7 +111,8 @@ final class TriggerDispatcher {
 
     /** Starts what may be started, and returns whether an event waits that may soon be started too. It never waits. */
     synchronized boolean dispatch(List<OutboxSummary> outboxes) {
-        leadsFirstShard = outboxes.stream().anyMatch(led -> led.replica().context().range().first() == HashRange.ALL.first());
+        leadsFirstShard = outboxes.stream()
+                .anyMatch(led -> led.replica().context().range().first() == HashRange.ALL.first());
         Map<QueueId, Replica> waiting = queuesIn(outboxes);
         Map<Long, Double> rates = new HashMap<>();
         waiting.keySet().removeIf(id -> rates.computeIfAbsent(id.subscription(), sender::rateOf) == 0);

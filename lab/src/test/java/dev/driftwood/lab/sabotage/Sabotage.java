@@ -146,7 +146,7 @@ public final class Sabotage {
             case "walk-without-a-generation" ->
                 List.of(replace(STORE + "outbox/Walks", "raiseGeneration", CodeBuilder::return_));
             case "drop-a-refused-notice" ->
-                List.of(skipCalls(INVOCATION + "notice/NoticeDispatcher", "post", "setAfter"));
+                List.of(skipCalls(INVOCATION + "notice/NoticeDispatcher", "resultOf", "setAfter"));
             case "apply-a-late-notice-result" ->
                 List.of(replace(INVOCATION + "notice/NoticeMachine", "standsSo", Sabotage::returnTrue));
             case "prune-without-the-fence" ->
