@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.function.Supplier;
 import dev.driftwood.base.Budget;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -12,11 +13,17 @@ import java.util.function.LongSupplier;
  * <p>A refusal costs such a node milliseconds. When a whole cluster restarts, its clients pile up, and refusing them
  * would take the cores that the elections and the accepted invocations need. So a few refusals a second go out at once,
  * and the rest are held back.
+ *
+ * <p>The pile-up may outlast the cold. Its pace then holds until it has drained or the cores keep up, since they would otherwise get
+ * all of its resends at once.
  */
 public final class ResendThrottle {
     private static final long INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
     private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LONGEST_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** Twice what admission aims at, so the cores are full of something that it does not bound. */
+    private static final Duration HARMFUL_LAG = Duration.ofMillis(24);
 
     private final BooleanSupplier isCold;
     private final Budget memory;
@@ -33,8 +40,8 @@ public final class ResendThrottle {
     }
 
     /** Returns when the refusal may be sent. That is at once if there is no room for the request's bytes to wait. */
-    public void await(long bytes) {
-        Duration hold = isCold.getAsBoolean() ? takeTurn() : Duration.ZERO;
+    public void await(long bytes, Supplier<Duration> lag) {
+        Duration hold = isCold.getAsBoolean() || isStillPiledUp(lag) ? takeTurn() : Duration.ZERO;
         if (hold.isPositive()) {
             memory.tryTake(bytes).ifPresent(room -> {
                 try (room) {
@@ -42,6 +49,10 @@ public final class ResendThrottle {
                 }
             });
         }
+    }
+
+    private synchronized boolean isStillPiledUp(Supplier<Duration> lag) {
+        return nextAt - nanoTime.getAsLong() > -BURST_NANOS && lag.get().compareTo(HARMFUL_LAG) >= 0;
     }
 
     private synchronized Duration takeTurn() {

@@ -13,6 +13,7 @@ class ResendThrottleTest {
     private final Budget memory = new Budget("held refusals", 100);
     private long now;
     private boolean isCold = true;
+    private Duration lag = Duration.ZERO;
     private Duration held = Duration.ZERO;
     private final ResendThrottle pace = new ResendThrottle(() -> isCold, memory, () -> now, time -> held = time);
 
@@ -23,6 +24,17 @@ class ResendThrottleTest {
 
         assertThat(whileCold).isLessThan(refusalsOf(200, Duration.ofSeconds(60)) / 8);
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void aPileUpThatOutlastsTheColdOnFullCoresIsPacedUntilItHasDrained() {
+        lag = Duration.ofMillis(50);
+        int whileCold = refusalsOf(200, Duration.ofSeconds(60));
+        isCold = false;
+
+        assertThat(refusalsOf(200, Duration.ofSeconds(60))).isLessThanOrEqualTo(whileCold);
+        now += Duration.ofSeconds(4).toNanos();
+        assertThat(refusalsOf(200, Duration.ofSeconds(60))).isGreaterThan(8 * whileCold);
     }
 
     @Test
@@ -65,7 +77,7 @@ class ResendThrottleTest {
 
     private Duration refuse(long bytes) {
         held = Duration.ZERO;
-        pace.await(bytes);
+        pace.await(bytes, () -> lag);
         return held;
     }
 }
