@@ -124,7 +124,12 @@ public final class AttemptHeartbeats {
     }
 
     private boolean holdsBack(Attempt attempt) {
-        return contested.holdsBack(attempt) || longRuns.holdsBack(attempt);
+        return contested.holdsBack(attempt)
+                || contested.isTooSlowForItsRivals(
+                        attempt,
+                        transport.lag().recent(),
+                        attempt.journey().clock().nanos())
+                || longRuns.holdsBack(attempt);
     }
 
     private List<NodeId> holdersOfHome(InvocationNumber number) {

@@ -29,6 +29,12 @@ public final class ContestedFunctions {
     /** How long a burst or a late call is remembered. A burst that goes on is not put on probation again. */
     private static final Duration MEMORY = Duration.ofSeconds(10);
 
+    /** A command then takes about half a second, and losing one run costs a third of an invocation's time. */
+    private static final Duration LAG_OF_FULL_CORES = Duration.ofMillis(20);
+
+    /** Its gateway would accept it a moment later. One that has only just got its turn has until then to plan. */
+    private static final Duration LAST_CHANCE_TO_REFUSE = PendingSubmission.LATEST_DEFERRAL.plusMillis(200);
+
     /** All are by the hash of the module. */
     private final Map<String, Long> contestedUntil = new ConcurrentHashMap<>();
 
@@ -79,6 +85,13 @@ public final class ContestedFunctions {
     boolean holdsBack(Attempt attempt) {
         return attempt.waitsForKey()
                 || (!attempt.holdsTurn() && isContested(attempt.journey().code()));
+    }
+
+    /** Whether it has rivals, and full cores have kept it from its commit for as long as its acceptance can wait. Any thread may ask. */
+    boolean isTooSlowForItsRivals(Attempt attempt, Duration lag, long nowNanos) {
+        return lag.compareTo(LAG_OF_FULL_CORES) >= 0
+                && hasRivals(attempt.journey().code())
+                && isOlder(attempt, LAST_CHANCE_TO_REFUSE, nowNanos);
     }
 
     /** Whether it may yet have to queue or to run again, so that it had better be accepted with its commit. Any thread may ask. */

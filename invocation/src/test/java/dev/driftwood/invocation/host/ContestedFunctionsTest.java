@@ -37,6 +37,24 @@ class ContestedFunctionsTest {
         assertThat(contested.awaitsCommit(fresh())).isFalse();
     }
 
+    @Test
+    void onFullCoresOneWithRivalsThatHasNotReachedItsCommitInTimeIsRefused() {
+        Attempt slow = holding();
+        Duration full = Duration.ofMillis(50);
+        assertThat(contested.isTooSlowForItsRivals(slow, full, whenAged(slow, 4)))
+                .isFalse();
+
+        Attempt rival = waiting();
+        contested.review(List.of(rival), whenAged(rival, 2));
+
+        assertThat(contested.isTooSlowForItsRivals(slow, full, whenAged(slow, 3)))
+                .isFalse();
+        assertThat(contested.isTooSlowForItsRivals(slow, Duration.ZERO, whenAged(slow, 4)))
+                .isFalse();
+        assertThat(contested.isTooSlowForItsRivals(slow, full, whenAged(slow, 4)))
+                .isTrue();
+    }
+
     private static long whenAged(Attempt attempt, int seconds) {
         return attempt.journey().beganAtNanos() + Duration.ofSeconds(seconds).toNanos();
     }
