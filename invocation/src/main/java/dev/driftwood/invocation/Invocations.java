@@ -47,7 +47,8 @@ public final class Invocations {
         InvocationReply reply = invoke(request, Optional.empty(), wait);
         if (reply instanceof InvocationReply.Refused refused
                 && (refused.reason() == Reason.OVERLOADED || refused.reason() == Reason.UNAVAILABLE)) {
-            refusals.await(SendAdmission.bytesToWait(request), () -> submitter.host().lag());
+            refusals.await(
+                    SendAdmission.bytesToWait(request), () -> submitter.host().lag());
         }
         return reply;
     }

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.host;
 
-import java.util.function.Supplier;
 import dev.driftwood.base.Budget;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Slows down clients that resend as soon as a cold node has refused them. Thread-safe.
