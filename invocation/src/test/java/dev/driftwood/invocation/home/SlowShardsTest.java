@@ -22,6 +22,8 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.wire.Event;
 import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -106,6 +108,33 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
         assertThat(entry().hasEnding()).as("it has ended").isFalse();
         assertThat(context().index()).isEqualTo(index);
+    }
+
+    @Test
+    void aTriggersInvocationGetsNoMoreTimeThanAClients() throws Exception {
+        Event event = Event.newBuilder().setObject("box/source").setVersion(1).build();
+        Outbox.beside(table).publish(event, List.of(1L));
+        Request.Builder request = Request.newBuilder()
+                .setId(InvocationIds.routed("event", event.getObject()))
+                .setTimeMillis(sentAt.toEpochMilli());
+        request.getOriginBuilder()
+                .setSubscription(1)
+                .setSerial(1)
+                .setObject(event.getObject())
+                .setVersion(event.getVersion());
+        var _ = homes.accept(request.build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
+        hasRoom = false;
+
+        reviewUntil(Duration.ofSeconds(5));
+        assertThat(homes.find(request.getId()).orElseThrow().hasEnding()).isFalse();
+        reviewUntil(InvocationDeadline.PROMISED_ANSWER);
+
+        assertThat(homes.find(request.getId())
+                        .orElseThrow()
+                        .getEnding()
+                        .getFault()
+                        .getCode())
+                .isEqualTo("timed_out");
     }
 
     @Test

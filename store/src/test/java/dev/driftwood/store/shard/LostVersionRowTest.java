@@ -1,0 +1,66 @@
+package dev.driftwood.store.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.FormatVersion;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.state.MachineRegistry;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.testing.ExpectedToFail;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LostVersionRowTest {
+    private static final ShardId SHARD = new ShardId(1);
+    private static final ObjectName NAME = ObjectName.parse("box/key");
+
+    @Test
+    @ExpectedToFail(issue = "An object whose metadata is lost cannot be deleted", with = "the command that is refused")
+    void anObjectWhoseLongMetadataIsLostCanBeDeleted(@TempDir Path folder) throws Exception {
+        var machines = new MachineRegistry();
+        machines.register(new ObjectMachine(new ObjectHeat(() -> 0)));
+        var metadata = new Metadata("text/plain", Map.of("note", "x".repeat(1500)));
+        try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime)) {
+            try (var state = new ReplicaDatabase(SHARD, folder, memory)) {
+                state.apply(
+                        1,
+                        1,
+                        entryOf(new Mutation.Put(NAME, ByteString.EMPTY, metadata, Condition.ALWAYS), 1),
+                        machines);
+                state.flush();
+            }
+            try (var blobs = Files.newDirectoryStream(folder, "*.blob")) {
+                Files.delete(blobs.iterator().next());
+            }
+
+            try (var state = ReplicaDatabase.despiteDamage(SHARD, folder, memory)) {
+                assertThat(state.firstToMeetDamage(entryOf(new Mutation.Delete(NAME, Condition.ALWAYS), 2), machines))
+                        .as("the command that is refused")
+                        .isEmpty();
+            }
+        }
+    }
+
+    private static List<Command> entryOf(Mutation mutation, int nonce) {
+        var body = dev.driftwood.store.wire.Command.newBuilder().setWrite(WriteCommands.write(mutation, Instant.EPOCH));
+        body.getWriteBuilder().getTicketBuilder().setNonce(nonce);
+        return List.of(Command.newBuilder()
+                .setMachine(ObjectMachine.ID.value())
+                .setFormat(FormatVersion.current().number())
+                .setBody(body.build().toByteString())
+                .build());
+    }
+}
