@@ -196,6 +196,7 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
         if (lease.isPresent()) {
             drawn.push(new Drawn(lease.get(), bytes));
             drawnBytes += bytes;
+ guestMemoryPool.countDrawn(bytes);
         }
         return lease.isPresent();
     }
@@ -216,6 +217,7 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
             }
             spareBytes -= returned;
             drawnBytes -= returned;
+ guestMemoryPool.countDrawn(-returned);
         }
     }
 
@@ -256,6 +258,10 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
         head().hasLackedMemory = true;
     }
 
+    boolean hasLackedMemory() {
+ return head().hasLackedMemory;
+}
+
     void evict() {
         evicted = true;
         cancel();
@@ -269,5 +275,6 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     public synchronized void close() {
         var _ = tryHoldOutcome(0);
         release(drawnBytes - spareBytes);
+        guestMemoryPool.forget(this);
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.memory;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import java.time.Duration;
@@ -19,8 +20,9 @@ import java.util.stream.Stream;
  * The memory of all the functions on one node. Thread-safe.
  *
  * <p>When a function needs more than is free, parked continuations are spilled to disk. If only running ones are left,
- * it waits for them to park or end. That cannot deadlock: when those that hold the memory are all waiting too, the
- * oldest evicts the youngest, whose home will start it again, and half of those that can still be refused.
+ * it waits for them to park or end, in the order of {@link MemoryPrecedence}.
+ * That cannot deadlock: when those that hold the memory are all waiting too, the
+ * oldest evicts half of those that can still be refused, and if need be the youngest, whose homes will start them again.
  * A parent that waits for its tasks counts as waiting, and a
  * fork is evicted whole. Large heaps leave a share free, so that they never starve
  * small functions.
@@ -29,6 +31,9 @@ import java.util.stream.Stream;
  * cache, only to let in another that would go the same way. Huge heaps take turns instead.
  */
 public final class GuestMemoryPool implements AutoCloseable {
+    /** A call that needs no more than this never waits behind another. */
+    private static final double SMALL_SHARE = 1.0 / 64;
+
     private static final double LARGE_SHARE = 1.0 / 16;
     private static final double HUGE_SHARE = 1.0 / 4;
     private static final double KEPT_FROM_LARGE = 0.15;
@@ -57,6 +62,8 @@ public final class GuestMemoryPool implements AutoCloseable {
 
     private final Set<GuestMemoryLease> parents = ConcurrentHashMap.newKeySet();
 
+    private final MemoryPrecedence precedence = new MemoryPrecedence(MonotonicClock.SYSTEM);
+    private final AtomicLong drawnBytes = new AtomicLong();
     private final AtomicLong outcomesBytes = new AtomicLong();
     private final Thread reliever =
             Thread.ofPlatform().daemon().name("continuation-spiller").unstarted(this::relieve);
@@ -101,7 +108,7 @@ public final class GuestMemoryPool implements AutoCloseable {
     }
 
     Optional<Budget.Lease> take(GuestMemoryLease lodger, long bytes) {
-        Optional<Budget.Lease> lease = tryTake(lodger, bytes);
+        Optional<Budget.Lease> lease = tryTakeInTurn(lodger, bytes);
         if (lease.isPresent()) {
             return lease;
         }
@@ -116,11 +123,13 @@ public final class GuestMemoryPool implements AutoCloseable {
             Deadline deadline = Deadline.after(PATIENCE);
             Deadline evictAt = Deadline.after(A_WHILE);
             while (lease.isEmpty() && !lodger.isCancelled() && !deadline.hasPassed()) {
-                if (!spillOneFor(lodger, bytes) && deadline.pause(POLL) && evictAt.hasPassed()) {
+                if (mustYield(lodger, bytes)) {
+                    var _ = deadline.pause(POLL);
+                } else if (!spillOneFor(lodger, bytes) && deadline.pause(POLL) && evictAt.hasPassed()) {
                     evictFor(lodger);
                     evictAt = Deadline.after(A_WHILE);
                 }
-                lease = tryTake(lodger, bytes);
+                lease = tryTakeInTurn(lodger, bytes);
             }
             if (lease.isEmpty() && deadline.hasPassed()) {
                 lodger.evict();
@@ -130,6 +139,27 @@ public final class GuestMemoryPool implements AutoCloseable {
             waiting.remove(lodger);
         }
     }
+
+    private Optional<Budget.Lease> tryTakeInTurn(GuestMemoryLease lodger, long bytes) {
+        if (lodger.hasLackedMemory()) {
+            precedence.noteAsking(lodger.head());
+        }
+        return mustYield(lodger, bytes) ? Optional.empty() : tryTake(lodger, bytes);
+    }
+
+    private boolean mustYield(GuestMemoryLease lodger, long bytes) {
+        return lodger.hasLackedMemory()
+                && !fits(lodger.bytesWhenAlone() + bytes, 1 - SMALL_SHARE)
+                && precedence.isBehindAnother(lodger.head());
+    }
+
+    void forget(GuestMemoryLease closed) {
+        precedence.forget(closed);
+    }
+
+    void countDrawn(long moreBytes) {
+ drawnBytes.addAndGet(moreBytes);
+}
 
     void countOutcomes(long moreBytes) {
         outcomesBytes.addAndGet(moreBytes);
@@ -157,16 +187,32 @@ public final class GuestMemoryPool implements AutoCloseable {
         Map<GuestMemoryLease, Long> wishes = Map.copyOf(waiting);
         holdings.keySet()
                 .removeIf(other -> other.isCancelled() || !(wishes.containsKey(other) || parents.contains(other)));
-        long tiedBytes = holdings.values().stream().mapToLong(Long::longValue).sum();
+        // Loaded modules and waiting clients take from the same budget, and no ending frees that.
+        long tiedBytes = Math.max(
+                holdings.values().stream().mapToLong(Long::longValue).sum(),
+                holdings.keySet().stream().mapToLong(GuestMemoryLease::bytes).sum() + budget.usedBytes() - drawnBytes.get());
         if (wishes.entrySet().stream()
+                .filter(wish -> !mustYield(wish.getKey(), wish.getValue()))
                 .noneMatch(wish -> fits(tiedBytes + wish.getValue(), keptFrom(wish.getKey(), wish.getValue())))) {
-            holdings.keySet().stream()
-                    .filter(other -> other.tiedBytes() > 0)
-                    .max(GuestMemoryLease.BY_AGE)
-                    .filter(youngest -> GuestMemoryLease.BY_AGE.compare(lodger, youngest) < 0)
-                    .map(youngest -> youngest.head().equals(lodger.head()) ? youngest : youngest.head())
-                    .ifPresent(GuestMemoryLease::evict);
             evictHalfOfTheRefusable(holdings.keySet());
+            evictYoungerThan(lodger, holdings, lodger.bytesWhenAlone() + wishes.getOrDefault(lodger, 0L));
+        }
+    }
+
+    /** It frees enough for the waiter to double, since the youngest may hold little, and be replaced as fast as they go. */
+    private static void evictYoungerThan(GuestMemoryLease lodger, Map<GuestMemoryLease, Long> stuck, long wantedBytes) {
+        List<GuestMemoryLease> younger = stuck.keySet().stream()
+                .filter(other -> !other.isCancelled() && other.tiedBytes() > 0 && GuestMemoryLease.BY_AGE.compare(lodger, other) < 0)
+                .sorted(GuestMemoryLease.BY_AGE.reversed())
+                .toList();
+        long freedBytes = stuck.entrySet().stream().filter(held -> held.getKey().isCancelled()).mapToLong(Map.Entry::getValue).sum();
+        for (GuestMemoryLease other : younger) {
+            boolean isOwnTask = other.head().equals(lodger.head());
+            if (freedBytes > 0 && (isOwnTask || freedBytes >= wantedBytes)) {
+                return;
+            }
+            freedBytes += other.tiedBytes();
+            (isOwnTask ? other : other.head()).evict();
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.memory;
 
+import dev.driftwood.base.VirtualClock;
+import dev.driftwood.base.Deadline;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -77,6 +80,50 @@ class GuestMemoryPoolTest {
             assertThat(parents)
                     .filteredOn(GuestMemoryLease::wasEvicted)
                     .containsExactly(parents.get(4), parents.get(5), parents.get(7));
+        }
+    }
+
+    @Test
+    void aDeadlockOfAcceptedCallsEvictsEnoughForTheOldestToDoubleWhateverElseTheBudgetPaysFor() throws IOException {
+        try (var lodgings = lodgings();
+                var _ = budget.tryTake(20 * MIB).orElseThrow()) {
+            List<GuestMemoryLease> parents = IntStream.range(0, 6)
+                    .mapToObj(age -> lodgings.newLodger(age, () -> 0))
+                    .toList();
+            for (GuestMemoryLease parent : parents) {
+                assertThat(parent.tryReserve(10 * MIB)).isTrue();
+                var _ = parent.awaitTasks();
+            }
+            GuestMemoryLease oldest = parents.getFirst();
+            GuestMemoryLease task = oldest.newTask(() -> 0);
+            oldest.keepsForTasks(10 * MIB);
+            // So the wait ends after its first round of evictions.
+            oldest.refusableWhile(() -> {
+                task.cancel();
+                return false;
+            });
+
+            assertThat(task.tryReserve(10 * MIB)).isFalse();
+
+            assertThat(parents).filteredOn(GuestMemoryLease::wasEvicted).containsExactly(parents.get(4), parents.get(5));
+        }
+    }
+
+    @Test
+    void aCallThatLacksMemoryKeepsItsPlaceBetweenTwoRequestsButNotForEver() throws IOException {
+        var clock = new VirtualClock(0);
+        var precedence = new MemoryPrecedence(clock);
+        try (var lodgings = lodgings()) {
+            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
+            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+            precedence.noteAsking(younger);
+            precedence.noteAsking(older);
+
+            assertThat(precedence.isBehindAnother(older)).isFalse();
+            assertThat(precedence.isBehindAnother(younger)).isTrue();
+
+            var _ = Deadline.after(clock, Duration.ofMinutes(1)).pause(Duration.ofSeconds(1));
+            assertThat(precedence.isBehindAnother(younger)).isFalse();
         }
     }
 
