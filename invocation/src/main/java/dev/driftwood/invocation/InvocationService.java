@@ -170,7 +170,7 @@ public final class InvocationService implements AutoCloseable {
                 Thread::startVirtualThread,
                 System::nanoTime);
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var claims = new EarlyAttemptClaimService(transport);
+        var claims = new EarlyAttemptClaimService(transport, homes);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),

@@ -50,6 +50,7 @@ final class SendAdmission {
             Request request,
             long arrivedAtNanos,
             boolean isNewWork,
+            boolean mayBeAResend,
             Optional<Blocked> knownObstacle,
             Budget.Lease place)
             implements AutoCloseable {
@@ -167,7 +168,7 @@ final class SendAdmission {
                 ? host.admit(described)
                 : Optional.of(described).filter(_ -> knownObstacle.isEmpty() || host.admitQuestion());
         return admitted.isPresent()
-                ? new Admitted(new Permit(admitted.get(), arrivedAtNanos, isNewWork, knownObstacle, place))
+                ? new Admitted(new Permit(admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))
                 : OVERLOADED;
     }
 

@@ -64,11 +64,18 @@ record Submitter(
         Request request = permit.request();
         var send =
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
-        Deadline overdueAt =
-                Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
         try (CompletionNotifier.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
-            Verdict verdict = startAndAccept(permit, send, wait, overdueAt);
+            boolean startsEarly = startsEarly(permit, send, wait);
+            Deadline overdueAt = Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+            if (startsEarly) {
+                startThenAccept(send, wait, overdueAt);
+            } else if (permit.knownObstacle().isPresent()) {
+                send.withdraw(permit.knownObstacle().get());
+            } else {
+                send.acceptFirst().ifPresent(granted -> host.start(granted, InvocationDeadline.GIVE_UP_AFTER));
+            }
+            Verdict verdict = send.verdict();
             if (!verdict.hasEntry()) {
                 return send.obstacle()
                         .<Result>map(Result.Withdrawn::new)
@@ -98,28 +105,8 @@ record Submitter(
         }
     }
 
-    private Verdict startAndAccept(
-            SendAdmission.Permit permit, PendingSubmission send, Duration wait, Deadline overdueAt)
-            throws HomeUnreachable {
-        if (permit.knownObstacle().isPresent()) {
-            send.withdraw(permit.knownObstacle().get());
-        } else if (startsEarly(permit, wait)) {
-            // A client that does not wait may have to act before its function can end, so only a crowd delays its
-            // reply.
-            if (!waitsForTheEnd(wait)
-                    && !host.hasRivals(permit.request().getCode().getHash())) {
-                send.acceptWithoutAwaitingCommit();
-            }
-            startThenAccept(send, overdueAt);
-        } else {
-            send.acceptFirst().ifPresent(granted -> host.start(granted, InvocationDeadline.GIVE_UP_AFTER));
-        }
-        return send.verdict();
-    }
-
     private void learnFrom(Verdict accepted, Entry entry) {
         if (!accepted.getGranted()) {
-            speculation.sawRepeat(Duration.ofNanos(entry.getEnding().getCpuMicros() * 1000));
             return;
         }
         speculation.sawNew();
@@ -134,13 +121,12 @@ record Submitter(
         }
     }
 
-    /** Where resends are common, a look-up tells them from new calls. Accepting each first would leave no way to refuse it. */
-    private boolean startsEarly(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
-        boolean isWorthIt = isWorthStartingEarly(permit, wait);
+    /** Accepting each send first would leave no way to refuse it. */
+    private boolean startsEarly(SendAdmission.Permit permit, PendingSubmission send, Duration wait) throws HomeUnreachable {
         // The breaker is asked first, since that is also what makes it probe the shards that no call has met.
-        return (isWorthIt && speculation.mayStartEarly())
-                || ((mayHaveToBeRefused(permit.request()) || isWorthIt)
-                        && homes.find(permit.request().getId()).isEmpty());
+        return permit.knownObstacle().isEmpty()
+                && (breaker.isAnyOpen() || isWorthStartingEarly(permit, wait) || mayHaveToBeRefused(permit.request()))
+                && (!permit.mayBeAResend() || send.countEarlyRun());
     }
 
     private static boolean waitsForTheEnd(Duration wait) {
@@ -158,13 +144,16 @@ record Submitter(
      */
     private boolean mayHaveToBeRefused(Request request) {
         String code = request.getCode().getHash();
-        return breaker.isAnyOpen()
-                || breaker.waitsForSlowDisk(InvocationIds.homeOf(request.getId()))
+        return breaker.waitsForSlowDisk(InvocationIds.homeOf(request.getId()))
                 || host.isCrowdedBy(code)
                 || host.hasRivals(code);
     }
 
-    private void startThenAccept(PendingSubmission send, Deadline overdueAt) throws HomeUnreachable {
+    private void startThenAccept(PendingSubmission send, Duration wait, Deadline overdueAt) throws HomeUnreachable {
+        // A client that does not wait may have to act before its function can end, so only a crowd delays its reply.
+        if (!waitsForTheEnd(wait) && !host.hasRivals(send.request().getCode().getHash())) {
+            send.acceptWithoutAwaitingCommit();
+        }
         host.startEarly(send.request(), send.age());
         while (!send.awaitClaim(overdueAt)) {
             boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());

@@ -102,7 +102,7 @@ class CrowdedGatewayTest {
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
                 meters);
-        var claims = new EarlyAttemptClaimService(transport);
+        var claims = new EarlyAttemptClaimService(transport, homes);
         var sharing = new PrefixSharing(false, 0, transport, null, meters);
         var attemptHeartbeats = new AttemptHeartbeats(transport, null, claims, null, pool);
         var host =

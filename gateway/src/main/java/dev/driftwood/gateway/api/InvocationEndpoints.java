@@ -150,7 +150,8 @@ public final class InvocationEndpoints {
         Optional<String> receiver = request.header("Driftwood-Notify");
         return new InvocationRequest.Handling(
                 PREFERS_BACKGROUND.matcher(request.header("Prefer").orElse("")).find(),
-                receiver.isPresent() ? receivers.check(receiver.get()).toString() : "");
+                receiver.isPresent() ? receivers.check(receiver.get()).toString() : "",
+ request.header("Idempotency-Key").isEmpty());
     }
 
     /** The JSON with which a look-up by the invocation's own caller is answered. */

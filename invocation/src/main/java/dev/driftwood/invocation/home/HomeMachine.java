@@ -56,7 +56,8 @@ public class HomeMachine implements ReplicatedMachine {
     /** Every other command ends an invocation that was accepted, or forgets one. */
     @Override
     public boolean mayUseDiskReserve(ByteString command) {
-        return !LedgerTable.parse(Command.parser(), command).hasAccept();
+        Command parsed = LedgerTable.parse(Command.parser(), command);
+        return !parsed.hasAccept() && !parsed.hasBeginEarlyRun();
     }
 
     /** Any other acceptance, and a plan, is followed by more steps, which would all be late. */

@@ -15,6 +15,11 @@ public final class HomeUnreachable extends Exception {
         this.mayApply = mayApply;
     }
 
+    /** For a command that accepts no send, so that it does not matter whether it applies. */
+    HomeUnreachable beforeAcceptance() {
+        return getCause() instanceof Exception cause ? new HomeUnreachable(false, cause) : this;
+    }
+
     boolean isForLackOfRoom() {
         return getCause() instanceof NotApplied.NoRoom;
     }

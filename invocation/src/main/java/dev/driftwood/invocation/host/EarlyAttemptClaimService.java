@@ -1,5 +1,9 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.driftwood.invocation.home.HomeClient;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
@@ -34,8 +38,14 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
 
     private static final int ACCEPTANCES_REMEMBERED = 4096;
 
+    private static final int MAX_REFUSED_UNHEARD = 4096;
+
     private final Transport transport;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
+
+    /** Their runs stay counted until their attempts prove to be alive. */
+    private final Cache<SendId, Boolean> refusedUnheard =
+            Caffeine.newBuilder().maximumSize(MAX_REFUSED_UNHEARD).expireAfterWrite(InvocationDeadline.PROMISED_ANSWER).executor(Runnable::run).build();
     private final Map<SendId, Acceptance> answered = Caffeine.newBuilder()
             .maximumSize(ACCEPTANCES_REMEMBERED)
             .expireAfterWrite(PATIENCE)
@@ -43,15 +53,26 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
             .<SendId, Acceptance>build()
             .asMap();
 
-    public EarlyAttemptClaimService(Transport transport) {
+    public EarlyAttemptClaimService(Transport transport, HomeClient homes) {
         this.transport = transport;
         transport.serve(CLAIM, (claim, _) -> {
             var key = new SendId(claim.getId(), claim.getSeed());
             PendingSubmission send = sends.get(key);
+            if (refusedUnheard.asMap().remove(key) != null) {
+                endEarlyRun(homes, claim);
+            }
             return send == null
                     ? answered.getOrDefault(key, Acceptance.getDefaultInstance())
                     : send.claim(claim.getFirst());
         });
+    }
+
+    private static void endEarlyRun(HomeClient homes, Claim late) {
+        try {
+            var _ = homes.endEarlyRun(late.getId(), late.getSeed());
+        } catch (HomeUnreachable _) {
+            // At worst, the id's next send is accepted before it runs.
+        }
     }
 
     public interface Registration extends AutoCloseable {
@@ -65,6 +86,8 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
         return () -> {
             if (send.mayBeRunning() && !send.isAwaitingHome()) {
                 answered.put(key, send.claim(FirstStep.getDefaultInstance()));
+            } else if (send.leavesItsRunCounted()) {
+                refusedUnheard.put(key, true);
             }
             sends.remove(key);
         };

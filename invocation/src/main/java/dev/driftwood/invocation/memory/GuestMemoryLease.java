@@ -196,7 +196,7 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
         if (lease.isPresent()) {
             drawn.push(new Drawn(lease.get(), bytes));
             drawnBytes += bytes;
- guestMemoryPool.countDrawn(bytes);
+            guestMemoryPool.countDrawn(bytes);
         }
         return lease.isPresent();
     }
@@ -217,7 +217,7 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
             }
             spareBytes -= returned;
             drawnBytes -= returned;
- guestMemoryPool.countDrawn(-returned);
+            guestMemoryPool.countDrawn(-returned);
         }
     }
 
@@ -259,8 +259,8 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     }
 
     boolean hasLackedMemory() {
- return head().hasLackedMemory;
-}
+        return head().hasLackedMemory;
+    }
 
     void evict() {
         evicted = true;

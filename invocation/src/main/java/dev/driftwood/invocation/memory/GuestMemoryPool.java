@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.memory;
 
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -158,8 +158,8 @@ public final class GuestMemoryPool implements AutoCloseable {
     }
 
     void countDrawn(long moreBytes) {
- drawnBytes.addAndGet(moreBytes);
-}
+        drawnBytes.addAndGet(moreBytes);
+    }
 
     void countOutcomes(long moreBytes) {
         outcomesBytes.addAndGet(moreBytes);
@@ -190,7 +190,9 @@ public final class GuestMemoryPool implements AutoCloseable {
         // Loaded modules and waiting clients take from the same budget, and no ending frees that.
         long tiedBytes = Math.max(
                 holdings.values().stream().mapToLong(Long::longValue).sum(),
-                holdings.keySet().stream().mapToLong(GuestMemoryLease::bytes).sum() + budget.usedBytes() - drawnBytes.get());
+                holdings.keySet().stream().mapToLong(GuestMemoryLease::bytes).sum()
+                        + budget.usedBytes()
+                        - drawnBytes.get());
         if (wishes.entrySet().stream()
                 .filter(wish -> !mustYield(wish.getKey(), wish.getValue()))
                 .noneMatch(wish -> fits(tiedBytes + wish.getValue(), keptFrom(wish.getKey(), wish.getValue())))) {
@@ -202,10 +204,15 @@ public final class GuestMemoryPool implements AutoCloseable {
     /** It frees enough for the waiter to double, since the youngest may hold little, and be replaced as fast as they go. */
     private static void evictYoungerThan(GuestMemoryLease lodger, Map<GuestMemoryLease, Long> stuck, long wantedBytes) {
         List<GuestMemoryLease> younger = stuck.keySet().stream()
-                .filter(other -> !other.isCancelled() && other.tiedBytes() > 0 && GuestMemoryLease.BY_AGE.compare(lodger, other) < 0)
+                .filter(other -> !other.isCancelled()
+                        && other.tiedBytes() > 0
+                        && GuestMemoryLease.BY_AGE.compare(lodger, other) < 0)
                 .sorted(GuestMemoryLease.BY_AGE.reversed())
                 .toList();
-        long freedBytes = stuck.entrySet().stream().filter(held -> held.getKey().isCancelled()).mapToLong(Map.Entry::getValue).sum();
+        long freedBytes = stuck.entrySet().stream()
+                .filter(held -> held.getKey().isCancelled())
+                .mapToLong(Map.Entry::getValue)
+                .sum();
         for (GuestMemoryLease other : younger) {
             boolean isOwnTask = other.head().equals(lodger.head());
             if (freedBytes > 0 && (isOwnTask || freedBytes >= wantedBytes)) {

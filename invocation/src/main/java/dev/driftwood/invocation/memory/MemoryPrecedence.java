@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.memory;
 
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -28,7 +28,9 @@ final class MemoryPrecedence {
 
     boolean isBehindAnother(GuestMemoryLease call) {
         var older = places.headMap(call);
-        older.entrySet().removeIf(place -> place.getValue().hasPassed() || place.getKey().isCancelled());
+        older.entrySet()
+                .removeIf(
+                        place -> place.getValue().hasPassed() || place.getKey().isCancelled());
         return !older.isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.commit.CommitCoordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.LoneTransport;
@@ -20,23 +21,52 @@ class EarlyAttemptClaimServiceTest {
     @Test
     void anAttemptGetsItsNumberAfterItsClientWasAnsweredButThatOfAResendDoesNot() throws Exception {
         try (Transport transport = LoneTransport.open()) {
-            var claims = new EarlyAttemptClaimService(transport);
+            var claims = new EarlyAttemptClaimService(transport, homes);
 
             assertThat(claimAfterTheReply(claims, 1).hasNumber()).isTrue();
             assertThat(claimAfterTheReply(claims, 2).hasNumber()).isFalse();
         }
     }
 
+    @Test
+    void aRefusedSendsRunStaysCountedUntilItsAttemptProvesToBeAlive() throws Exception {
+        try (Transport transport = LoneTransport.open()) {
+            var claims = new EarlyAttemptClaimService(transport, homes);
+            PendingSubmission silent = send(1);
+            try (var _ = claims.expect(silent)) {
+                assertThat(silent.countEarlyRun()).isTrue();
+                silent.withdraw(CommitCoordinator.HELD_BACK);
+            }
+            assertThat(send(2).countEarlyRun()).isFalse();
+
+            var _ = claims.claim(silent.request(), FirstStep.getDefaultInstance());
+            assertThat(send(3).countEarlyRun()).isTrue();
+        }
+    }
+
+    @Test
+    void anIdThatItsAttemptHadRefusedRunsEarlyAgainUntilItIsAccepted() throws HomeUnreachable {
+        PendingSubmission refused = send(1);
+        assertThat(refused.countEarlyRun()).isTrue();
+        var _ = refused.claim(FirstStep.newBuilder().setBlocked(CommitCoordinator.HELD_BACK).build());
+
+        PendingSubmission accepted = send(2);
+        assertThat(accepted.countEarlyRun()).isTrue();
+        assertThat(accepted.acceptFirst()).isPresent();
+
+        assertThat(send(3).countEarlyRun()).isFalse();
+    }
+
+    private PendingSubmission send(long seed) {
+        Request request = Request.newBuilder().setId("id").setSeed(seed).setGateway(LoneTransport.SELF.toString()).build();
+        return new PendingSubmission(homes, request, () -> Duration.ZERO);
+    }
+
     private Acceptance claimAfterTheReply(EarlyAttemptClaimService claims, long seed) throws HomeUnreachable {
-        Request request = Request.newBuilder()
-                .setId("id")
-                .setSeed(seed)
-                .setGateway(LoneTransport.SELF.toString())
-                .build();
-        var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
+        PendingSubmission send = send(seed);
         try (var _ = claims.expect(send)) {
             var _ = send.acceptFirst();
         }
-        return claims.claim(request, FirstStep.getDefaultInstance()).orElseThrow();
+        return claims.claim(send.request(), FirstStep.getDefaultInstance()).orElseThrow();
     }
 }

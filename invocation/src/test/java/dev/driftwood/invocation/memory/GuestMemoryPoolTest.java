@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.memory;
 
-import dev.driftwood.base.VirtualClock;
-import dev.driftwood.base.Deadline;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.VirtualClock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -105,7 +105,9 @@ class GuestMemoryPoolTest {
 
             assertThat(task.tryReserve(10 * MIB)).isFalse();
 
-            assertThat(parents).filteredOn(GuestMemoryLease::wasEvicted).containsExactly(parents.get(4), parents.get(5));
+            assertThat(parents)
+                    .filteredOn(GuestMemoryLease::wasEvicted)
+                    .containsExactly(parents.get(4), parents.get(5));
         }
     }
 

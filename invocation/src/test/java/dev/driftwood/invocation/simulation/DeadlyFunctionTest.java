@@ -18,7 +18,6 @@ class DeadlyFunctionTest {
     private static final int MOST_KILLS = 6;
 
     @Test
-    @ExpectedToFail(issue = "A resend can run before its home has counted it", with = "nodes killed")
     void oneIdKillsOnlyAsManyNodesAsItHasAttempts() {
         var world = new Resends();
         var _ = world.run();

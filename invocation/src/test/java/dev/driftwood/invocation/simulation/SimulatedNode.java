@@ -222,10 +222,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
+            } else if (!wouldStartEarly() || !send.countEarlyRun()) {
+                send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else if (world.workload == Workload.HELD_BACK) {
                 startThenAccept(send);
-            } else if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
-                send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else {
                 begin(Attempt.beginEarly(request, here()));
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
@@ -241,6 +241,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             var _ = breaker.probe(home);
             return !e.mayApply();
         }
+    }
+
+    private boolean wouldStartEarly() {
+        return world.workload == Workload.HELD_BACK || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
     }
 
     /** As a real gateway does, but by polling. */
