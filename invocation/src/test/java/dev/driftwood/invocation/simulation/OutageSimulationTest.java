@@ -1,5 +1,9 @@
 package dev.driftwood.invocation.simulation;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.List;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.testing.ExpectedToFail;
@@ -36,14 +40,19 @@ class OutageSimulationTest {
             issue = "Calls that share keys can be late during an outage",
             with = "just before the shard's return")
     void callsThatContendForKeysAreOnTimeInEachOutage() {
+        Map<Long, List<Duration>> lateCalls = new ConcurrentSkipListMap<>();
+        Queue<LongOutage.Punctuality> punctualities = new ConcurrentLinkedQueue<>();
+        // They are judged afterwards, so that the verdict does not depend on which run ends first.
         Seeds.forEach(0, 250, seed -> {
             LongOutage outage = new LongOutage(seed, Sabotage.NONE).withContestedKeys();
             var _ = Seeds.run(seed, outage);
-            assertThat(outage.lateCalls())
-                    .as("late calls that were sent just before the shard's return, with seed %d", seed)
-                    .noneMatch(beforeTheReturn -> beforeTheReturn.toSeconds() < 2);
-            outage.punctuality().check();
+            lateCalls.put(seed, outage.lateCalls());
+            punctualities.add(outage.punctuality());
         });
+        lateCalls.forEach((seed, late) -> assertThat(late)
+                .as("late calls that were sent just before the shard's return, with seed %d", seed)
+                .noneMatch(beforeTheReturn -> beforeTheReturn.toSeconds() < 2));
+        punctualities.forEach(LongOutage.Punctuality::check);
     }
 
     @Test
