@@ -168,7 +168,8 @@ final class SendAdmission {
                 ? host.admit(described)
                 : Optional.of(described).filter(_ -> knownObstacle.isEmpty() || host.admitQuestion());
         return admitted.isPresent()
-                ? new Admitted(new Permit(admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))
+                ? new Admitted(new Permit(
+                        admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))
                 : OVERLOADED;
     }
 

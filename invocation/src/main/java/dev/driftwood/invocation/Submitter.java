@@ -67,7 +67,8 @@ record Submitter(
         try (CompletionNotifier.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
             boolean startsEarly = startsEarly(permit, send, wait);
-            Deadline overdueAt = Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+            Deadline overdueAt =
+                    Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
             if (startsEarly) {
                 startThenAccept(send, wait, overdueAt);
             } else if (permit.knownObstacle().isPresent()) {
@@ -122,7 +123,8 @@ record Submitter(
     }
 
     /** Accepting each send first would leave no way to refuse it. */
-    private boolean startsEarly(SendAdmission.Permit permit, PendingSubmission send, Duration wait) throws HomeUnreachable {
+    private boolean startsEarly(SendAdmission.Permit permit, PendingSubmission send, Duration wait)
+            throws HomeUnreachable {
         // The breaker is asked first, since that is also what makes it probe the shards that no call has met.
         return permit.knownObstacle().isEmpty()
                 && (breaker.isAnyOpen() || isWorthStartingEarly(permit, wait) || mayHaveToBeRefused(permit.request()))

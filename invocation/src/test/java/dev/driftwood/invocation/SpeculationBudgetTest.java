@@ -1,9 +1,11 @@
 package dev.driftwood.invocation;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class SpeculationBudgetTest {
     private static final Duration THUMBNAIL = Duration.ofMillis(100);
 

@@ -1,17 +1,17 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.replication.Table;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.List;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.invocation.wire.EarlyRun;
 import dev.driftwood.invocation.wire.EarlyRunNotes;
 import dev.driftwood.invocation.wire.EarlyRunNotes.Note;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.map.KeyHash;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The ids whose function has been started before any send of theirs was accepted. A run that kills its node leaves no other trace.
@@ -30,11 +30,16 @@ record EarlyRuns(Table table) {
     boolean begin(EarlyRun run) {
         long idHash = KeyHash.of(run.getId()).value();
         List<Note> notes = notesBeside(idHash);
-        Optional<Note> earlier = notes.stream().filter(note -> note.getIdHash() == idHash).findFirst();
+        Optional<Note> earlier =
+                notes.stream().filter(note -> note.getIdHash() == idHash).findFirst();
         if (earlier.isPresent() || notes.size() == MAX_NOTES_IN_A_ROW) {
             return earlier.filter(note -> note.getSeed() == run.getSeed()).isPresent();
         }
-        notes.add(Note.newBuilder().setIdHash(idHash).setSeed(run.getSeed()).setLastPeriod(period() + run.getPeriodsKept()).build());
+        notes.add(Note.newBuilder()
+                .setIdHash(idHash)
+                .setSeed(run.getSeed())
+                .setLastPeriod(period() + run.getPeriodsKept())
+                .build());
         save(idHash, notes);
         return true;
     }
@@ -68,7 +73,9 @@ record EarlyRuns(Table table) {
         if (notes.isEmpty()) {
             table.delete(keyOf(idHash));
         } else {
-            table.put(keyOf(idHash), EarlyRunNotes.newBuilder().addAllNotes(notes).build().toByteString());
+            table.put(
+                    keyOf(idHash),
+                    EarlyRunNotes.newBuilder().addAllNotes(notes).build().toByteString());
         }
     }
 
@@ -77,6 +84,9 @@ record EarlyRuns(Table table) {
     }
 
     private static ByteString keyOf(long idHash) {
-        return ByteString.copyFrom(ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'r').putShort((short) idHash).flip());
+        return ByteString.copyFrom(ByteBuffer.allocate(1 + Short.BYTES)
+                .put((byte) 'r')
+                .putShort((short) idHash)
+                .flip());
     }
 }

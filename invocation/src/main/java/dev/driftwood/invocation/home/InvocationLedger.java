@@ -112,14 +112,18 @@ final class InvocationLedger {
     }
 
     private Verdict beginEarlyRun(EarlyRun run) {
-        return Verdict.newBuilder().setGranted(entries.named(run.getId()).isEmpty() && earlyRuns.begin(run)).build();
+        return Verdict.newBuilder()
+                .setGranted(entries.named(run.getId()).isEmpty() && earlyRuns.begin(run))
+                .build();
     }
 
     /** It answers as a look-up of the id would. */
     private Verdict endEarlyRun(EarlyRun run) {
         earlyRuns.end(run);
         return entries.isSureOf(run.getId(), context)
-                ? entries.named(run.getId()).map(entry -> within(SMALL_ENTRY_BYTES, verdict(false, entry))).orElse(DENIED)
+                ? entries.named(run.getId())
+                        .map(entry -> within(SMALL_ENTRY_BYTES, verdict(false, entry)))
+                        .orElse(DENIED)
                 : AWAITS_SURVEY;
     }
 

@@ -57,7 +57,10 @@ public final class PendingSubmission {
     /** Only a send that started early is so old when it is accepted. */
     private static final Duration UNDER_WAY_AFTER = Duration.ofMillis(400);
 
-    private enum Asker { ATTEMPT, GATEWAY }
+    private enum Asker {
+        ATTEMPT,
+        GATEWAY
+    }
 
     private final HomeClient homes;
 
@@ -181,9 +184,12 @@ public final class PendingSubmission {
     private boolean deferOrRefuse(Asker asker) {
         Duration now = age.get();
         if (isProposed.get() || now.compareTo(refusedAtAge) >= 0) {
-            withdraw(Blocked.newBuilder()
-                    .setIsOverloaded(true)
-                    .setWasHeldBack(true).build(), asker);
+            withdraw(
+                    Blocked.newBuilder()
+                            .setIsOverloaded(true)
+                            .setWasHeldBack(true)
+                            .build(),
+                    asker);
             return false;
         }
         deferredUntilAge = now.plus(DEFERRAL);

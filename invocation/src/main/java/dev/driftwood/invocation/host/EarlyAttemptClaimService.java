@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationDeadline;
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.driftwood.invocation.home.HomeClient;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.commit.WaitingGateways;
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;
@@ -44,8 +44,12 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
 
     /** Their runs stay counted until their attempts prove to be alive. */
-    private final Cache<SendId, Boolean> refusedUnheard =
-            Caffeine.newBuilder().maximumSize(MAX_REFUSED_UNHEARD).expireAfterWrite(InvocationDeadline.PROMISED_ANSWER).executor(Runnable::run).build();
+    private final Cache<SendId, Boolean> refusedUnheard = Caffeine.newBuilder()
+            .maximumSize(MAX_REFUSED_UNHEARD)
+            .expireAfterWrite(InvocationDeadline.PROMISED_ANSWER)
+            .executor(Runnable::run)
+            .build();
+
     private final Map<SendId, Acceptance> answered = Caffeine.newBuilder()
             .maximumSize(ACCEPTANCES_REMEMBERED)
             .expireAfterWrite(PATIENCE)

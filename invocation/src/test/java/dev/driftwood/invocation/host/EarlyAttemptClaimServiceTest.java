@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.commit.CommitCoordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.LoneTransport;
+import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.MemoryHome;
@@ -48,7 +48,8 @@ class EarlyAttemptClaimServiceTest {
     void anIdThatItsAttemptHadRefusedRunsEarlyAgainUntilItIsAccepted() throws HomeUnreachable {
         PendingSubmission refused = send(1);
         assertThat(refused.countEarlyRun()).isTrue();
-        var _ = refused.claim(FirstStep.newBuilder().setBlocked(CommitCoordinator.HELD_BACK).build());
+        var _ = refused.claim(
+                FirstStep.newBuilder().setBlocked(CommitCoordinator.HELD_BACK).build());
 
         PendingSubmission accepted = send(2);
         assertThat(accepted.countEarlyRun()).isTrue();
@@ -58,7 +59,11 @@ class EarlyAttemptClaimServiceTest {
     }
 
     private PendingSubmission send(long seed) {
-        Request request = Request.newBuilder().setId("id").setSeed(seed).setGateway(LoneTransport.SELF.toString()).build();
+        Request request = Request.newBuilder()
+                .setId("id")
+                .setSeed(seed)
+                .setGateway(LoneTransport.SELF.toString())
+                .build();
         return new PendingSubmission(homes, request, () -> Duration.ZERO);
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -244,7 +244,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private boolean wouldStartEarly() {
-        return world.workload == Workload.HELD_BACK || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
+        return world.workload == Workload.HELD_BACK
+                || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
     }
 
     /** As a real gateway does, but by polling. */
