@@ -151,7 +151,7 @@ public final class InvocationEndpoints {
         return new InvocationRequest.Handling(
                 PREFERS_BACKGROUND.matcher(request.header("Prefer").orElse("")).find(),
                 receiver.isPresent() ? receivers.check(receiver.get()).toString() : "",
- request.header("Idempotency-Key").isEmpty());
+                request.header("Idempotency-Key").isEmpty());
     }
 
     /** The JSON with which a look-up by the invocation's own caller is answered. */
