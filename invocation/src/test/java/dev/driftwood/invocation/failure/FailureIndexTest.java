@@ -14,6 +14,8 @@ import dev.driftwood.invocation.wire.SendPosition;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.testing.ExpectedToFail;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailureIndexTest {
@@ -52,6 +54,31 @@ class FailureIndexTest {
     @Test
     void aFailureThatV40LoggedGetsNoRowAndKeepsNoArguments() {
         Shard home = new SimulatedShards().all().getFirst().fromV40();
+
+        Verdict ended = failACallAt(home);
+
+        assertThat(ended.getEntry().getEnding().getFault().getCode()).isEqualTo("broken");
+        assertThat(ended.getEntry().getRequest().getArguments()).isEmpty();
+        assertThat(listedAt(home)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Failures from before the upgrade are not listed", with = "the failures that are listed")
+    void butIsListedOnceThisReleaseHasKeptItsRecord() {
+        Shard home = new SimulatedShards().all().getFirst().fromV40();
+        var _ = failACallAt(home);
+        var expire = Command.Expire.newBuilder().setPeriod(1).setPeriodsKept(9);
+
+        home.upgraded()
+                .apply(
+                        SimulatedShards.HOMES,
+                        Command.newBuilder().setExpire(expire).build(),
+                        Verdict.parser());
+
+        assertThat(listedAt(home)).as("the failures that are listed").hasSize(1);
+    }
+
+    private static Verdict failACallAt(Shard home) {
         Command.Builder command = Command.newBuilder();
         command.getAcceptBuilder().getRequestBuilder().setId("call").setArguments("{}");
         command.getAcceptBuilder()
@@ -60,16 +87,13 @@ class FailureIndexTest {
                 .getEndingBuilder()
                 .getFaultBuilder()
                 .setCode("broken");
+        return home.apply(SimulatedShards.HOMES, command.build(), Verdict.parser());
+    }
 
-        Verdict ended = home.apply(SimulatedShards.HOMES, command.build(), Verdict.parser());
-
-        assertThat(ended.getEntry().getEnding().getFault().getCode()).isEqualTo("broken");
-        assertThat(ended.getEntry().getRequest().getArguments()).isEmpty();
+    private static List<IndexedFailure> listedAt(Shard home) {
         ByteString query =
                 FailureIndex.encode(FailureQuery.newBuilder().setLimit(9).build());
-        assertThat(home.query(SimulatedShards.HOMES, query, FailureReport.parser())
-                        .getFailuresList())
-                .isEmpty();
+        return home.query(SimulatedShards.HOMES, query, FailureReport.parser()).getFailuresList();
     }
 
     @Test

@@ -67,6 +67,11 @@ public final class SimulatedShards {
             return this;
         }
 
+        public Shard upgraded() {
+            tables.takeCommandsFrom(FormatVersion.current());
+            return this;
+        }
+
         public <T> T apply(ReplicatedMachine machine, MessageLite command, Parser<T> result) {
             index++;
             return parse(
