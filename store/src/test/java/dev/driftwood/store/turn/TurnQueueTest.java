@@ -77,6 +77,17 @@ class TurnQueueTest implements MonotonicClock {
         assertThat(Duration.ofNanos(now)).isCloseTo(KeyTurn.LONGEST_LEASE, Duration.ofMillis(10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2, 1", "4, 2", "20, 3"})
+    void norDoesItKeepItsTurnForLongerThanItsLease(int lagMillis, int seconds) {
+        lag = Duration.ofMillis(lagMillis);
+        var _ = ask(1, false);
+
+        awaitTurn(2);
+
+        assertThat(Duration.ofNanos(now)).isCloseTo(Duration.ofSeconds(seconds), Duration.ofMillis(10));
+    }
+
     @Test
     void theOldestWaiterKeepsItsPlaceWhileItAsksAgain() {
         var _ = ask(1, false);
