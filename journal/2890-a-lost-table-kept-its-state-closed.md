@@ -6,7 +6,7 @@ It was left open by [the parity of states](2520-a-state-restores-its-own-pages.m
 
 ## Cause
 
-RocksDB refuses to open a database that cannot load one of its tables. Such a state could neither [lend its rows](2244-scattered-damage-stopped-a-shard.md) nor serve them, and `revive` did not offer it.
+RocksDB refuses to open a database that cannot load one of its tables. Such a state could neither [lend its rows](2244-scattered-damage-stopped-a-shard.md) nor serve them.
 
 ## Fix
 
@@ -31,7 +31,7 @@ Two holders that agree prove nothing, since a fault that took the same files fro
 ## Tests
 
 `BeyondParityTest.statesThatEachHaveLostAnotherTableAreMendedFromOneAnother` and the one after it, and `ParityFileTest.aManifestOfAnyLengthIsRestoredThoughAllOfItIsLost`, fail without the fix.
-`StateFolderTest` and `OutOfRoomTest` have a case for each trap. Lost tables were not tried on separate processes.
+`StateFolderTest` and `OutOfRoomTest` have a case for each trap. Mending from lost tables was not tried on separate processes.
 
 ## Cost
 

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +85,25 @@ class BeyondParityTest {
 
             Files.write(table, whole);
             assertThat(node.items()).hasSize(length + 1).contains(item, "later");
+        }
+    }
+
+    /** Revived from it, the shard might take no command, and could then never be emptied. */
+    @Test
+    void aStateThatHasLostATableIsNotOfferedToARevivalThoughItRuns() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            var saved = new SavedItems(cluster, 1);
+            Node node = cluster.node(0);
+            String item = saved.add(60, 600).get(30);
+            saved.dropFromLogs();
+            cluster.cutPower();
+            Files.delete(smallTableWith(item, node));
+            node.start().save("later");
+
+            RevivalPlan plan = node.groups()
+                    .revive(new Revival.Request(Set.of(), Set.of(), true), Deadline.after(TestCluster.PATIENCE));
+
+            assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
         }
     }
 

@@ -244,8 +244,7 @@ class OutOfRoomTest {
             cluster.node(1).stop();
             cluster.node(1).start();
 
-            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
-                    .contains("more");
+            assertThat(cluster.node(1).items()).contains("more");
         }
     }
 

@@ -163,7 +163,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     private Optional<CopyEntry> describe(LocalReplica replica) throws IOException {
-        if (replica.isDamaged() || replica.isHeldUpByDamage()) {
+        if (replica.isDamaged()
+                || replica.isHeldUpByDamage()
+                || (replica.state().bearsDamage() && hasLostATable(replica.folder()))) {
             return Optional.empty();
         }
         CopyEntry.Builder copy = describe(replica.folder(), replica.applied(), RevivalSteps.logOf(replica.raft()))
@@ -174,6 +176,16 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
                     .addAllVoters(voters.stream().map(NodeId::toString).toList());
         }
         return unlessEmpty(copy);
+    }
+
+    /** A table may span nearly all keys, so a shard that was revived without it might never take a command. */
+    private boolean hasLostATable(ReplicaFolder folder) throws IOException {
+        try {
+            var _ = folder.stateIn(host.memory()).applied();
+            return false;
+        } catch (DamagedReplicaException _) {
+            return true;
+        }
     }
 
     private Optional<CopyEntry> describe(ReplicaFolder folder) throws IOException {
@@ -192,11 +204,12 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     private Applied appliedIn(ReplicaFolder folder) throws IOException {
         try {
             return folder.stateIn(host.memory()).applied();
-        } catch (DamagedReplicaException _) {
-            if (!folder.equals(replicas.folder(folder.group()))) {
-                new StateParity(folder.state()).mend();
+        } catch (DamagedReplicaException e) {
+            if (folder.equals(replicas.folder(folder.group()))) {
+                throw e;
             }
-            return folder.stateIn(host.memory()).appliedDespiteDamage();
+            new StateParity(folder.state()).mend();
+            return folder.stateIn(host.memory()).applied();
         }
     }
 
