@@ -132,6 +132,7 @@ public final class ForkTaskRouter implements TaskRunner {
                     payer -> node.restore(parent.request().getCode(), encoded, payer),
                     encoded.size(),
                     lodger,
+                    parent.journey().clock(),
                     freeEncoded);
             inbox = new TaskInbox(lodger);
             awaiting = lodger.awaitTasks();

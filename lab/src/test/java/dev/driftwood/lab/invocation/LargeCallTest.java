@@ -7,10 +7,14 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each call has an idle node to itself, which can give it about 240 MiB. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LargeCallTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
@@ -47,7 +51,9 @@ class LargeCallTest {
         assertThat(reply.errorMessage()).contains("its node has");
     }
 
+    /** It comes last, since its tasks may outlast it. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void aForkWithNeitherRoomToShareItsHeapNorTimeToCopyItIsToldSo() {
         InvocationReply reply = invoke("many", "heavy_fork", Map.of("live_state_kib", 230 << 10, "tasks", 256));
 

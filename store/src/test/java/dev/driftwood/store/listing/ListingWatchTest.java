@@ -3,6 +3,7 @@ package dev.driftwood.store.listing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.Collections;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,16 @@ class ListingWatchTest extends ListingScenario {
                     comeAndGo("a/file");
                 }))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Deletes that change no listing can make a locked program run again",
+            with = "a missing key")
+    void aDeleteThatRemovesNothingIsNotReported() {
+        assertThat(isDisturbedBy(() -> delete("a/none")))
+                .as("the delete of a missing key")
+                .isFalse();
     }
 
     @Test
