@@ -72,7 +72,7 @@ class ClipBeginningsTest {
     /** Camcorders write this, but x264 does not. So its keyframe is given the order 5, after frames 2 and 4. */
     @Test
     void soDoesH264() {
-        bench.ffmpeg(MOVING + "-c:v libx264 -x264-params scenecut=0:b-adapt=0:bframes=3 plain.ts");
+        bench.ffmpeg(MOVING + "-c:v libx264 -x264-params scenecut=0:b-adapt=0:bframes=2 plain.ts");
         setBits("plain.ts", "\0\0\1\145\210\204", 6, 5 << 4);
         bench.ffmpeg("-i plain.ts -c copy -bsf:v"
                 + " 'setts=dts=DTS-3600:pts=PTS+3600*(2*eq(N\\,0)-between(N\\,2\\,3))' led.ts");
