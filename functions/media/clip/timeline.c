@@ -162,12 +162,17 @@ static void rewind_track(timeline *self) {
   note_seek(self, true);
 }
 
+// No frame is shown before it is decoded, so none that follows the first other packet is shown before that time.
+static bool is_due_before(const AVPacket *packet, int64_t time) {
+  return packet->pts < time || (packet->dts != AV_NOPTS_VALUE && packet->dts < time);
+}
+
 // Of the keyframe that was just read, and those frames before it that decoding from there gives.
 static int64_t earliest_time_from(timeline *self, const AVPacket *keyframe) {
   int64_t time = keyframe->pts;
   bool had_clock_jumped = self->has_clock_jumped;
   AVPacket *packet = NULL;
-  while (reorders_frames(self->file) && (packet = read_packet(self)) != NULL && packet->pts < keyframe->pts) {
+  while (reorders_frames(self->file) && (packet = read_packet(self)) != NULL && is_due_before(packet, keyframe->pts)) {
     if (is_visible(packet) && is_decodable_from(self->file->track->codecpar, keyframe, packet)) time = FFMIN(time, packet->pts);
     av_packet_free(&packet);
   }
