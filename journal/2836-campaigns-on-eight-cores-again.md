@@ -14,7 +14,7 @@
 | 28004 | Gaps | 7,168 of 7,210 | 24.9 s | PROGRESS, ISOLATED |
 | 28005, `--rate 30` | Gaps | 3,508 of 3,508 | 13.7 s | |
 
-Seed 28004 ran once more with [the longer pace](2835-a-pile-up-outlasted-the-cold.md), at a load average of up to 200. Refusals no longer doubled after a minute, but its cores stayed full to the end, and calls still failed.
+Seed 28004 ran once more with [the longer pace](2835-a-pile-up-outlasted-the-cold.md), at a load average of up to 200. Refusals no longer doubled after a minute, but its cores stayed full to the end, and it broke PROGRESS, with 7,733 of 7,768, and ISOLATED.
 The load of 140 clients a second was not tried on the code before.
 
 ## What is left
