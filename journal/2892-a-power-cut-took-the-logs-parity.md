@@ -1,6 +1,6 @@
 # A power cut took the parity of a lone node's log
 
-**Found** by reading what [that parity](2522-a-lone-log-had-no-second-copy.md) had left open.
+**Found** by reading what [that parity](2522-a-lone-log-lost-its-later-writes.md) had left open.
 
 **Cause.** It was not synced, and was overwritten in place. After a power cut, one flipped bit in the log cost a sole voter all later writes of that shard.
 
