@@ -24,7 +24,7 @@ An event from before the revival fails in the same way without running, and only
 **Left.** A call that an earlier release ran, and that the copy has never heard of, is just like a new one, since no disk has its id. It writes again if it is resent.
 The only defence is to refuse every unknown id until `invocation.keep_records` after the upgrade, which is the outage that `revive` is to end. That was not built, and `InvocationLedgerTest.anInvocationThatLeftNoReceiptsDoesNotWriteAgain` is expected to fail.
 
-**Tests.** In `RevivedShardsTest`, from `aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverLongTheHomeWasDown` on. The expected failure that they replace did not say which of the two ways it meant.
+**Tests.** In `RevivedShardsTest`, from `aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverLongTheHomeWasDown` on. The one that wants the writes listed after a revival from an old copy is expected to fail.
 
 **Cost.** A receipt is 14 bytes longer, and an event 2. Dropping a receipt reads and writes one more row. A shard keeps a row `y` of about 60 bytes for each series that has written there.
 After a revival from an old copy, or from one that has events of an earlier release, those events wait for a person even if none was acted on.

@@ -97,7 +97,7 @@ class RetiredCopiesTest {
         Damage.removeParity(b);
         c.stop();
         a.save("only in the damaged copies");
-        stopAndDamage(item);
+        stopAndDamage(item, true);
         cluster.retire(a, b, c);
 
         assertThat(revive()).containsExactly(SHARD);
@@ -125,9 +125,10 @@ class RetiredCopiesTest {
         assertThat(holderOf(SHARD).items()).contains(item, "only in the damaged copies");
     }
 
-    @Test
-    void aDamagedCopyGetsItsLostValuesFromASoundOneThatLacksFarMore() throws Exception {
-        String item = reviveWithDamageInItem(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedCopyGetsItsLostValuesFromASoundOneThatLacksFarMore(boolean isFlushed) throws Exception {
+        String item = reviveWithDamageInItem(1, isFlushed);
 
         Node heir = holderOf(SHARD);
         cluster.want(heir, heir.equals(a) ? b : a, c);
@@ -139,11 +140,11 @@ class RetiredCopiesTest {
             issue = "A revival prefers a sound copy of any age to one that it cannot salvage",
             with = "the items that are left")
     void aCopyThatCannotBeSalvagedStillGivesItsLaterWrites() throws Exception {
-        var _ = reviveWithDamageInItem(2);
+        var _ = reviveWithDamageInItem(2, true);
     }
 
     /** Returns that item. */
-    private String reviveWithDamageInItem(int number) throws Exception {
+    private String reviveWithDamageInItem(int number, boolean isFlushed) throws Exception {
         var saved = new SavedItems(cluster, 3);
         String item = saved.add(number, 2000).getLast();
         saved.dropFromLogs();
@@ -154,7 +155,7 @@ class RetiredCopiesTest {
             a.save("only in the damaged copies");
         }
         int length = a.length();
-        stopAndDamage(item);
+        stopAndDamage(item, isFlushed);
         cluster.retire(a, b, c);
 
         assertThat(revive()).containsExactly(SHARD);
@@ -340,12 +341,14 @@ class RetiredCopiesTest {
         assertThat(a.items()).containsOnly("first");
     }
 
-    /** In the first two nodes, whose states then have all that was saved. */
-    private void stopAndDamage(String item) throws Exception {
+    /** In the first two nodes, whose latest items are only in their logs unless they are flushed. */
+    private void stopAndDamage(String item, boolean isFlushed) throws Exception {
         List<String> saved = a.items();
         for (Node node : List.of(a, b)) {
             cluster.runUntil(() -> node.localItems().size() == saved.size());
-            Gates.flush(node.replica().orElseThrow());
+            if (isFlushed) {
+                Gates.flush(node.replica().orElseThrow());
+            }
         }
         cluster.close();
         for (Node node : List.of(a, b)) {

@@ -270,6 +270,20 @@ class RevivedShardsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A revival from a copy that is over a day old cannot list what calls wrote",
+            with = "the writes in its record")
+    void aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverOldTheCopyIs() throws Exception {
+        Runnable revival = loseTheEndOfACall();
+        letHoursPassAtEveryKey(48);
+
+        revival.run();
+        survey();
+
+        assertThat(keysIn(entry())).as("the writes in its record").isEqualTo(written("first"));
+    }
+
+    @Test
     void anEventWhoseReceiptsHaveExpiredIsActedOnAgainOnlyAtAPersonsWord() throws Exception {
         putTheSource();
         Runnable revival = shards.leaveAReplicaBehind(0);
