@@ -210,6 +210,53 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2512](2512-a-job-acted-twice-after-a-revival.md) | A job acted twice after a revival |
 | [2732](2732-a-spilled-heap-stayed-drawn.md) | A spilled heap stayed drawn, and its own tasks waited for it |
 | [2740](2740-a-whole-mp4-with-a-late-track-was-refused.md) | A whole fragmented MP4 was refused if a track began late |
+| [2800](2800-the-watchdog-mixed-two-cpu-clocks.md) | The watchdog mixed two CPU clocks |
+| [2801](2801-a-lock-missed-a-change-that-was-undone.md) | A lock missed a change to a listing that was undone again |
+| [2802](2802-cold-code-and-tasks-got-cpu-limit.md) | Cold code and tasks got `cpu_limit` on the JVM engine (partly mended) |
+| [2803](2803-tasks-share-their-parents-heap.md) | A fork of many tasks with a large heap timed out |
+| [2804](2804-an-early-run-is-counted.md) | A resend ran before its home had counted it |
+| [2805](2805-accepted-calls-kept-each-other-from-memory.md) | Accepted calls kept each other from memory (partly mended) |
+| [2830](2830-blind-writers-and-holders-starved-each-other.md) | Blind writers and holders of turns starved each other |
+| [2831](2831-a-lost-holder-kept-its-key.md) | A lost holder kept its key for longer than a call lasts |
+| [2832](2832-home-waited-twice-for-silence.md) | Home waited twice for an attempt's silence |
+| [2833](2833-an-accepted-attempt-was-cancelled.md) | An accepted call's only attempt was cancelled |
+| [2834](2834-a-listing-stopped-without-a-word.md) | A listing that met a silent shard stopped without a word |
+| [2835](2835-a-pile-up-outlasted-the-cold.md) | A pile-up outlasted the cold, and slow calls with rivals were accepted in it |
+| [2836](2836-campaigns-on-eight-cores-again.md) | Campaigns on eight cores still fail (open) |
+| [2860](2860-a-trigger-acted-twice-after-a-revival.md) | A trigger acted twice after a revival |
+| [2861](2861-a-late-revival-missed-receipts.md) | A late revival missed what calls had written |
+| [2862](2862-banned-nodes-went-on-serving.md) | Two banned nodes went on serving beside the revived one |
+| [2863](2863-a-full-backup-disk-was-blamed-on-the-cluster.md) | A backup blamed the cluster for its own full disk |
+| [2864](2864-an-unreadable-counter-stopped-a-node.md) | An unreadable `NAME.counter` kept its node from starting |
+| [2865](2865-a-revival-salvages-a-damaged-copy.md) | A revival gave up a newer copy for damage that an older one could mend (partly mended) |
+| [2890](2890-a-lost-table-kept-its-state-closed.md) | A lost table kept its whole state closed |
+| [2891](2891-a-row-that-all-had-lost-stopped-the-shard.md) | A row that all holders had lost stopped their shard |
+| [2892](2892-a-power-cut-took-the-logs-parity.md) | A power cut took the parity of a lone node's log |
+| [2893](2893-a-damaged-leader-sent-its-state-in-vain.md) | A damaged leader sent its state in vain, again and again |
+| [2894](2894-room-to-settle-a-doubt.md) | A disk without a free byte could not settle a write in doubt |
+| [2895](2895-why-a-receiver-does-not-count.md) | Why a holder that is being sent its state still does not count |
+| [2896](2896-why-a-key-needs-a-lease.md) | Why a node that reaches few shards refuses keys |
+| [2897](2897-a-revival-used-a-state-without-its-table.md) | A revival used a state that had lost a table |
+| [2920](2920-more-moves-onto-themselves.md) | Two more moves onto themselves deleted their objects |
+| [2921](2921-any-variable-in-a-written-secret.md) | A variable that touched a word still became the secret |
+| [2922](2922-nine-hanging-receivers-filled-the-room.md) | Nine receivers that hung held up all other notices |
+| [2961](2961-a-refused-trigger-ran.md) | A trigger that was refused ran all the same |
+| [2962](2962-a-discarded-notice-was-still-posted.md) | A discarded notice was still posted |
+| [2963](2963-a-renditions-listing-hid-a-lost-update.md) | A rendition's listing hid a lost update |
+| [2964](2964-a-folders-page-hid-new-names.md) | A folder's page hid new names |
+| [2965](2965-a-change-in-doubt-was-called-refused.md) | A change in doubt was called refused |
+| [2966](2966-a-slow-job-did-not-begin.md) | A slow job did not begin |
+| [2967](2967-older-failures-are-not-listed.md) | Failures from before an upgrade are not listed |
+| [2968](2968-receipts-of-a-damaged-home-expire.md) | The receipts of a home that damage has stopped expire (open) |
+| [2980](2980-frames-before-the-first-keyframe-were-dropped.md) | Frames before the first keyframe were dropped |
+| [2981](2981-intra-refresh-had-no-keyframe.md) | A piece with intra refresh had "no keyframe" |
+| [2982](2982-a-stream-of-one-frame-had-no-pixels.md) | A transport stream of one frame had "no pixels" |
+| [2983](2983-the-peak-of-a-jpeg-xl-was-ignored.md) | The peak of an HDR JPEG XL was ignored |
+| [2984](2984-aac-in-a-transport-stream-had-no-rate.md) | AAC in a transport stream had no rate or channels |
+| [2985](2985-the-pixels-of-an-avif-were-taken-for-square.md) | The pixels of an AVIF were taken for square |
+| [2986](2986-a-derived-matrix-knew-three-gamuts.md) | A derived matrix knew only three gamuts |
+| [2987](2987-version-2-refused-two-of-boto3s-urls.md) | Version 2 refused two of boto3's URLs |
+| [2988](2988-a-restore-in-parts-was-refused.md) | Restoring the current version in parts was refused |
 
 ## Saved data: consensus, old disks and full disks
 
