@@ -7,6 +7,7 @@ import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.memory.AnonymousMapping;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.TaskRunner;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.memory.BlockingListener;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
@@ -128,11 +129,15 @@ public final class ForkTaskRouter implements TaskRunner {
         EncodedCopies(Attempt parent, ContinuationBytes encoded, long bytesOfACopy, Optional<Runnable> freeEncoded) {
             this.bytesOfACopy = bytesOfACopy;
             lodger = parent.lodger().orElseThrow();
+            Deadline latest = Deadline.after(parent.journey().clock(), InvocationDeadline.GIVE_UP_AFTER);
             heap = new ForkedHeap(
                     payer -> node.restore(parent.request().getCode(), encoded, payer),
                     encoded.size(),
                     lodger,
-                    parent.journey().clock(),
+                    () -> parent.deadline()
+                            .map(InvocationDeadline::moment)
+                            .orElse(latest)
+                            .remaining(),
                     freeEncoded);
             inbox = new TaskInbox(lodger);
             awaiting = lodger.awaitTasks();

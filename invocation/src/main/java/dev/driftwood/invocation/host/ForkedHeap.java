@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.base.Deadline;
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
@@ -11,21 +9,22 @@ import dev.driftwood.invocation.memory.GuestMemoryLease;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the copies of a fork's parent, for one thread. They are restored from its encoded form until the fork runs short of time. The
+ * Makes the copies of a fork's parent, for one thread. They are restored from its encoded form until the call runs short of time. The
  * rest share the pages of one such copy. That takes no time for the heap, but a task is charged a fault for each page that it writes.
  */
 final class ForkedHeap implements AutoCloseable {
-    private static final Duration TIME_TO_COPY = InvocationDeadline.GIVE_UP_AFTER.dividedBy(2);
+    private static final Duration TIME_KEPT_FOR_SHARING = InvocationDeadline.GIVE_UP_AFTER.dividedBy(2);
 
     /** A smaller heap is copied in less time than a sandbox is made. */
     private static final long LEAST_SHARED_BYTES = 8 << 20;
 
     private final Function<RunSupervisor, Step> restore;
     private final long encodedBytes;
-    private final Deadline sharesFrom;
+    private final Supplier<Duration> timeLeft;
     private final GuestMemoryLease sharedLease;
     private final BlockingListener.Stall awaiting;
     private Optional<Runnable> freeEncoded;
@@ -36,10 +35,10 @@ final class ForkedHeap implements AutoCloseable {
             Function<RunSupervisor, Step> restore,
             long encodedBytes,
             GuestMemoryLease parent,
-            MonotonicClock clock,
+            Supplier<Duration> timeLeft,
             Optional<Runnable> freeEncoded) {
         this.restore = restore;
-        sharesFrom = Deadline.after(clock, TIME_TO_COPY);
+        this.timeLeft = timeLeft;
         this.encodedBytes = encodedBytes;
         this.freeEncoded = freeEncoded;
         sharedLease = parent.newTask(() -> 0);
@@ -49,7 +48,7 @@ final class ForkedHeap implements AutoCloseable {
     Step copyFor(RunSupervisor task) {
         if (freeEncoded.isPresent()
                 && encodedBytes >= LEAST_SHARED_BYTES
-                && sharesFrom.hasPassed()
+                && timeLeft.get().compareTo(TIME_KEPT_FOR_SHARING) < 0
                 && restore.apply(sharedLease) instanceof Step.Yielded paused) {
             shared = paused.rest();
             dropEncoded();
