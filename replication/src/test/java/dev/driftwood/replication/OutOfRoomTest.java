@@ -244,7 +244,23 @@ class OutOfRoomTest {
             cluster.node(1).stop();
             cluster.node(1).start();
 
-            assertThat(cluster.node(1).items()).contains("more");
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .contains("more");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Two full disks elect no leader", with = "Cannot read from")
+    void andThoughBothOfItHaveNoFreeByte() throws Exception {
+        mountDisk(Files.createDirectory(folder.resolve("n1")), "size=128m");
+        mountDisk(Files.createDirectory(folder.resolve("n2")), "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            fill(cluster.node(1).folder);
+            fill(cluster.node(2).folder);
+            cluster.node(0).stop();
+
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2)))
+                    .isEqualTo("saved");
         }
     }
 
