@@ -15,6 +15,9 @@ enum { SYSTEM_HEADERS_WITHIN = 8 << 10 };
 // A smaller step back may be no more than reordering, unless it leads to a keyframe. A smaller step forward is a pause.
 enum { LEAST_JUMP_BACK_MS = 1000, LEAST_JUMP_FORWARD_MS = 10000, LEAST_JUMP_FRAMES = 16 };
 
+// Film on a DVD shows its frames for two and for three fields in turn. These bound one frame's length in sixths of the next one's.
+enum { FEWEST_SIXTHS = 4, MOST_SIXTHS = 9, SIXTHS_OF_A_PAUSE = 18 };
+
 // Every frame may be a keyframe, and a function that moves would carry them all.
 enum { LEAST_MS_BETWEEN_SEEK_POINTS = 250 };
 
@@ -77,31 +80,102 @@ static void fill_in_times(container *file) {
   file->demuxer->flags |= AVFMT_FLAG_GENPTS;
 }
 
-// FFmpeg cannot work out the missing times of these codecs, and in trying it spoils some of those that are written.
+static bool is_mpeg_video(const AVStream *track) {
+  return track->codecpar->codec_id == AV_CODEC_ID_MPEG1VIDEO || track->codecpar->codec_id == AV_CODEC_ID_MPEG2VIDEO;
+}
+
+// FFmpeg cannot work out the missing times of later codecs, and in trying it spoils some of those that are written.
 void broadcast_select(container *file, const AVStream *track) {
   if (!container_is(file, "mpeg")) return;
   file->demuxer->flags &= ~AVFMT_FLAG_NOFILLIN;
-  if (track != NULL && numbers_its_frames(track)) file->demuxer->flags |= AVFMT_FLAG_NOFILLIN;
+  if (track != NULL && track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO && !is_mpeg_video(track)) {
+    file->demuxer->flags |= AVFMT_FLAG_NOFILLIN;
+  }
+}
+
+// A packet before the first keyframe may be taken for a single field.
+static int64_t stated_frame_length(container *file, const AVStream *track) {
+  AVPacket *packet = av_packet_alloc();
+  broadcast_rewind(file);
+  while (read_of(file, track, packet) && !(packet->flags & AV_PKT_FLAG_KEY)) continue;
+  int64_t length = packet->duration;
+  av_packet_free(&packet);
+  return length;
+}
+
+// For video that states no rate. A written time may be too late for its frame, but not too early, so the shortest result is right.
+static void measure_frame_length(container *file, AVStream *track) {
+  AVPacket *packet = av_packet_alloc();
+  int64_t first = AV_NOPTS_VALUE, frames = 0;
+  broadcast_select(file, track);
+  broadcast_rewind(file);
+  while (avio_tell(file->input) < SEARCHED_BYTES && read_of(file, track, packet)) {
+    if (first == AV_NOPTS_VALUE) first = packet->dts;
+    if (frames > 0 && packet->dts > first) file->frame_length = FFMIN(file->frame_length ?: INT32_MAX, (packet->dts - first) / frames);
+    frames += first != AV_NOPTS_VALUE;
+  }
+  broadcast_select(file, NULL);
+  av_packet_free(&packet);
+}
+
+//   MPEG-1   00 00 01 | id | length (2) | any FF | perhaps a buffer's size (2) | one time (5) or two | payload
+//   MPEG-2   00 00 01 | id | length (2) | flags (2) | length of the rest (1) | the rest | payload
+static int payload_offset(const uint8_t *part) {
+  enum { MOST_STUFFING = 16 };
+  if (part[6] >> 6 == 2) return 9 + part[8];
+  int at = 6;
+  while (at < 6 + MOST_STUFFING && part[at] == 0xFF) at++;
+  if (part[at] >> 6 == 1) at += 2;
+  return at + (part[at] >> 4 == 3 ? 10 : 5);
+}
+
+bool broadcast_has_next_frames_time(container *file, const AVPacket *packet) {
+  enum { MOST_HEADER_BYTES = 9 + UINT8_MAX, COMPARED_BYTES = 16, RECOGNISED_WITHIN_BYTES = 256 };
+  if (!container_is(file, "mpeg")) return false;
+  uint8_t part[MOST_HEADER_BYTES + COMPARED_BYTES];
+  int64_t demuxers_position = file->source.position;
+  container_peek(file, file->stream.start + packet->pos, part, sizeof part);
+  file->source.position = demuxers_position;
+  // HEVC's parser leaves a frame's first zero to the frame before.
+  for (int before = file->demuxer->streams[packet->stream_index]->codecpar->codec_id != AV_CODEC_ID_HEVC;
+       before <= RECOGNISED_WITHIN_BYTES && before < packet->size; before++) {
+    if (memcmp(part + payload_offset(part), packet->data + before, FFMIN(COMPARED_BYTES, packet->size - before)) == 0) return true;
+  }
+  return false;
+}
+
+// Follows a track's times of decoding, and counts the packets that have none.
+typedef struct {
+  int64_t end;
+  int64_t written_times;
+  int64_t excess;  // By which the last written time is too late.
+} frame_count;
+
+static void count_frame(frame_count *count, container *file, const AVPacket *packet, int64_t length) {
+  if (packet->dts != AV_NOPTS_VALUE && packet->pos >= 0) {
+    bool skips = count->end != AV_NOPTS_VALUE && whole_frames(packet->dts - count->end, length) == 1;
+    count->excess = skips && broadcast_has_next_frames_time(file, packet) ? length : 0;
+    count->written_times++;
+  }
+  if (packet->dts != AV_NOPTS_VALUE) count->end = packet->dts;
+  if (count->end != AV_NOPTS_VALUE) count->end += length;
 }
 
 // FFmpeg has a track end with the last time that is written, but any number of small frames may follow that.
 static void count_last_frames(container *file, AVStream *track) {
   if (track->duration <= 0 || track->start_time == AV_NOPTS_VALUE) return;
   AVPacket *packet = av_packet_alloc();
-  int64_t end = AV_NOPTS_VALUE;
+  frame_count count = {.end = AV_NOPTS_VALUE};
   broadcast_select(file, track);
   broadcast_rewind(file);
   bool has_times = read_of(file, track, packet) && packet->pts != AV_NOPTS_VALUE && packet->dts != AV_NOPTS_VALUE;
   int64_t delay = has_times ? packet->pts - packet->dts : packet->duration ?: file->frame_length;
-  if (!numbers_its_frames(track)) delay = FFMIN(delay, packet->duration);
+  if (!numbers_its_frames(track)) delay = packet->flags & AV_PKT_FLAG_KEY ? FFMIN(delay, file->frame_length) : file->frame_length;
   go_to(file, (seek_point){.lead_in = FFMAX(0, avio_size(file->input) - LAST_BYTES)});
-  while (read_of(file, track, packet)) {
-    if (packet->dts != AV_NOPTS_VALUE) end = packet->dts;
-    if (end != AV_NOPTS_VALUE) end += packet->duration ?: file->frame_length;
-  }
+  while (read_of(file, track, packet)) count_frame(&count, file, packet, packet->duration ?: file->frame_length);
   broadcast_select(file, NULL);
   av_packet_free(&packet);
-  if (end != AV_NOPTS_VALUE) track->duration = FFMAX(track->duration, end + delay - track->start_time);
+  if (count.end != AV_NOPTS_VALUE) track->duration = FFMAX(track->duration, count.end - count.excess + delay - track->start_time);
 }
 
 void broadcast_find_tracks(container *file) {
@@ -112,8 +186,18 @@ void broadcast_find_tracks(container *file) {
   container_check(file, avformat_find_stream_info(file->demuxer, NULL));
   AVStream *video = container_find_track(file, AVMEDIA_TYPE_VIDEO, NULL);
   if (video != NULL) find_frame_size(file, video);
-  if (video != NULL && container_is(file, "mpeg")) count_last_frames(file, video);
+  if (video != NULL && container_is(file, "mpeg")) {
+    file->frame_length = stated_frame_length(file, video);
+    if (file->frame_length == 0) measure_frame_length(file, video);
+    count_last_frames(file, video);
+  }
   broadcast_rewind(file);
+}
+
+bool broadcast_is_out_of_step(const container *file, const AVPacket *packet) {
+  if (!container_is(file, "mpeg") || packet->dts == AV_NOPTS_VALUE || file->latest_dts == AV_NOPTS_VALUE) return false;
+  int64_t sixths = whole_frames(6 * (packet->dts - file->latest_dts), packet->duration);
+  return sixths < FEWEST_SIXTHS || (sixths > MOST_SIXTHS && sixths < SIXTHS_OF_A_PAUSE);
 }
 
 bool broadcast_clock_jumps(container *file, const AVPacket *packet) {
@@ -193,13 +277,18 @@ static void find_seek_points(container *file, int64_t time) {
   seek_point last = last_point_by(file, INT64_MAX);
   if (last.time >= time) return;
   go_to(file, last);
+  seek_point before = last;
   AVPacket *packet = av_packet_alloc();
   while (broadcast_read(file, packet) && !broadcast_clock_jumps(file, packet) && packet->dts <= time) {
     // Of the packets that begin in one part of the stream, only the first has a position.
-    if (packet->pos > last.position) last = (seek_point){last.time, packet->pos, last.position};
+    if (packet->pos > last.position) {
+      before = last;
+      last = (seek_point){last.time, packet->pos, last.position};
+    }
     if ((packet->flags & AV_PKT_FLAG_KEY) && packet->pts > last.time + in_track_units(file, LEAST_MS_BETWEEN_SEEK_POINTS)) {
-      last.time = packet->pts;
-      buffer_append(&file->seek_points, &last, sizeof last);
+      last.time = before.time = packet->pts;
+      // A program stream's time is checked against the one before it.
+      buffer_append(&file->seek_points, container_is(file, "mpeg") ? &before : &last, sizeof last);
     }
   }
   av_packet_free(&packet);
@@ -212,24 +301,64 @@ bool broadcast_seek(container *file, int64_t time) {
   return point.position > 0;
 }
 
+// Of the frames that a cut has left without those that they refer to. They are stored or shown before the first keyframe.
+static int64_t undecodable_length(container *file) {
+  AVPacket *packet = av_packet_alloc(), *keyframe = av_packet_alloc();
+  frame_order order = {0};
+  frame_rank keyframes_rank = {0};
+  int64_t length = 0;
+  broadcast_rewind(file);
+  while (broadcast_read(file, packet)) {
+    if (read_frame_header(file->track->codecpar, packet).is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
+    bool follows_keyframe = order.has_keyframe;
+    frame_rank rank = frame_order_next(&order, file, packet);
+    if (follows_keyframe && !is_shown_before(rank, keyframes_rank)) break;
+    if (follows_keyframe != order.has_keyframe) {
+      keyframes_rank = rank;
+      av_packet_move_ref(keyframe, packet);
+    } else if (!follows_keyframe || !is_decodable_from(file->track->codecpar, keyframe, packet)) {
+      length += packet->duration;
+    }
+  }
+  av_packet_free(&keyframe);
+  frame_order_reset(&order);
+  av_packet_free(&packet);
+  return length;
+}
+
+static int64_t longest_sound_ms(const container *file) {
+  int64_t longest = 0;
+  for (unsigned i = 0; i < file->demuxer->nb_streams; i++) {
+    const AVStream *track = file->demuxer->streams[i];
+    if (track->codecpar->codec_type != AVMEDIA_TYPE_AUDIO || track->duration <= 0) continue;
+    longest = FFMAX(longest, av_rescale_q(track->duration, track->time_base, (AVRational){1, 1000}));
+  }
+  return longest;
+}
+
 broadcast_length broadcast_measure(container *file) {
   require_searchable(file, file->source.size);
+  // What a program stream declares of its video lacks the frames before its first time, and has those that cannot be shown.
+  bool is_counted = container_is(file, "mpeg") && file->track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
+  int64_t length = is_counted ? -undecodable_length(file) : 0;
   broadcast_rewind(file);
   AVPacket *packet = av_packet_alloc();
-  int64_t length = 0, end = AV_NOPTS_VALUE;
+  frame_count count = {.end = AV_NOPTS_VALUE};
   bool is_joined = false;
   while (broadcast_read(file, packet)) {
-    if (packet->dts == AV_NOPTS_VALUE) packet->dts = end;
+    if (packet->dts == AV_NOPTS_VALUE) packet->pos = -1;
+    if (packet->dts == AV_NOPTS_VALUE || (is_counted && packet->pos < 0)) packet->dts = count.end;
     bool jumps = broadcast_clock_jumps(file, packet);
     is_joined |= jumps;
-    length += packet->duration + (jumps || end == AV_NOPTS_VALUE ? 0 : packet->dts - end);
-    if (packet->dts != AV_NOPTS_VALUE) end = packet->dts + packet->duration;
+    int64_t early = jumps || count.end == AV_NOPTS_VALUE ? 0 : count.end - packet->dts;
+    length += packet->duration - (count.written_times == 1 && corrects_first_time(early, packet->duration) ? 0 : early);
+    count_frame(&count, file, packet, packet->duration);
   }
   av_packet_free(&packet);
-  int64_t measured_ms = av_rescale_q(length, file->track->time_base, (AVRational){1, 1000});
-  // What a program stream declares lacks the frames before its first time.
-  bool is_longer = container_is(file, "mpeg") && measured_ms > container_declared_ms(file);
-  return (broadcast_length){is_joined || is_longer ? measured_ms : container_declared_ms(file) ?: measured_ms, is_joined};
+  int64_t measured_ms = av_rescale_q(length - count.excess, file->track->time_base, (AVRational){1, 1000});
+  if (is_joined) return (broadcast_length){measured_ms, true};
+  if (is_counted && measured_ms > 0) return (broadcast_length){.ms = FFMAX(measured_ms, longest_sound_ms(file))};
+  return (broadcast_length){.ms = container_declared_ms(file) ?: measured_ms};
 }
 
 // Such an encoder names itself in user data, as in "DivX503b1393p".

@@ -6,6 +6,14 @@
 
 bool is_broadcast(const container *file);
 
+// To the nearest. It is 0 if their length is unknown.
+static inline int64_t whole_frames(int64_t time, int64_t frame_length) { return frame_length > 0 ? av_rescale(time, 1, frame_length) : 0; }
+
+// A cut may leave a first time that is too late by a frame or two. The second written time is then so much earlier than the count.
+static inline bool corrects_first_time(int64_t early, int64_t frame_length) {
+  return early > frame_length / 3 && early <= 2 * frame_length + frame_length / 3;
+}
+
 // Fills in the tracks, their lengths and the size of their frames.
 void broadcast_find_tracks(container *file);
 
@@ -20,6 +28,13 @@ void broadcast_rewind(container *file);
 
 // As container_read, for a caller that may go on for gigabytes.
 bool broadcast_read(container *file, AVPacket *packet);
+
+// For a packet with a written time. FFmpeg gives a part's time to the first frame that it recognises there, which may have begun a few
+// bytes before that part.
+bool broadcast_has_next_frames_time(container *file, const AVPacket *packet);
+
+// Whether a program stream's time is not the one that counting gives. Ask this before broadcast_clock_jumps.
+bool broadcast_is_out_of_step(const container *file, const AVPacket *packet);
 
 // Whether this packet begins a recording that was joined on, with a clock of its own. It must see every packet that is read.
 bool broadcast_clock_jumps(container *file, const AVPacket *packet);

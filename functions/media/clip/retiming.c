@@ -1,5 +1,6 @@
 #include "clip/retiming.h"
 
+#include "clip/broadcast.h"
 #include "clip/decoder.h"
 #include "clip/frame_order.h"
 
@@ -22,8 +23,9 @@ struct retiming {
   int delay;
   int64_t lag;  // By which all times are brought forward, so that the sound stays in step. Unknown until the first keyframe is taken.
   int64_t frame_length;
+  bool has_uneven_frames;  // Film on a DVD shows some of its frames for a third field.
   frame_order order;
-  int64_t added, taken;
+  int64_t added, taken, written_times;
   int64_t settled;  // The times of the frames before this one are final.
   bool has_ended;
   stored_frame frames[KEPT_FRAMES];
@@ -53,7 +55,7 @@ retiming *retiming_new(container *file, const AVPacket *first_keyframe, bool goe
 void retiming_restart(retiming *self) {
   while (self->taken < self->added) av_packet_free(&self->frames[self->taken++ % KEPT_FRAMES].packet);
   frame_order_reset(&self->order);
-  self->added = self->taken = self->settled = 0;
+  self->added = self->taken = self->settled = self->written_times = 0;
   self->has_ended = false;
 }
 
@@ -94,26 +96,53 @@ static int64_t fill_in_times(retiming *self, int64_t stated) {
   return stated;
 }
 
-// A frame that ends where a part of an MPEG stream begins may be given the next frame's time. The following time shows that.
-// It also shows if the frames that were counted are shorter than the first.
+static void spread(retiming *self, int64_t first, int64_t end, int64_t end_time) {
+  int64_t from = time_at(self, first);
+  for (int64_t i = first + 1; i < end; i++) {
+    self->frames[i % KEPT_FRAMES].time = from + av_rescale(end_time - from, i - first, end - first);
+  }
+}
+
+static void bring_forward(retiming *self, int64_t first, int64_t by) {
+  for (int64_t i = first; i < self->added; i++) self->frames[i % KEPT_FRAMES].time -= by;
+}
+
+// A frame that begins just before a part of an MPEG stream may be given the next frame's time. The following time shows that.
+// It also shows the true length of the frames that were counted, which need not be the first one's, nor whole ticks.
 static void settle(retiming *self, int64_t stated) {
-  int64_t first = self->settled, count = self->added - first;
+  if (self->goes_by_dts && self->written_times++ == 0) return;
+  int64_t first = self->settled;
   self->settled = self->added;
-  if (!self->goes_by_dts || count == 0 || time_at(self, self->added - 1) < stated) return;
-  int64_t from = time_at(self, first) - (time_at(self, self->added - 1) == stated ? self->frame_length : 0);
-  for (int i = 0; i < count; i++) self->frames[(first + i) % KEPT_FRAMES].time = from + (stated - from) * i / count;
+  if (!self->goes_by_dts) return;
+  int64_t early = av_sat_sub64(time_at(self, self->added), stated), frames = whole_frames(early, self->frame_length);
+  if ((self->added - first > 1 && !self->has_uneven_frames) || stated <= time_at(self, self->added - 1)) {
+    if (first == 0 && corrects_first_time(early, self->frame_length)) bring_forward(self, first, early);
+    if (first > 0 && frames == 1) bring_forward(self, first, self->frame_length);
+  }
+  if (stated <= time_at(self, self->added - 1) || (frames >= 0 && !self->has_uneven_frames)) spread(self, first, self->added, stated);
+}
+
+// No time follows the last one, so only its part can show that.
+static void settle_last(retiming *self) {
+  if (self->written_times < 2) return;
+  bool skips = whole_frames(time_at(self, self->settled) - time_at(self, self->settled - 1), self->frame_length) == 2;
+  if (skips && broadcast_has_next_frames_time(self->file, frame_at(self, self->settled).packet)) {
+    bring_forward(self, self->settled, self->frame_length);
+  }
 }
 
 void retiming_add(retiming *self, AVPacket *packet) {
   self->has_ended = packet == NULL;
-  if (self->has_ended) return;
+  if (self->has_ended) return settle_last(self);
   if (self->added - self->taken == MOST_WAITING_FRAMES) fail_untimed(self);
+  self->has_uneven_frames |= self->order.has_keyframe && packet->duration > 0 && packet->duration != self->frame_length;
   if (packet->duration > 0) self->frame_length = FFMIN(packet->duration, INT32_MAX);
-  int64_t stated = self->goes_by_dts ? packet->dts : packet->pts, time = fill_in_times(self, stated);
+  // A packet without a position has no written time. FFmpeg may have counted one, which is better than ours only for uneven frames.
+  int64_t stated = !self->goes_by_dts ? packet->pts : packet->pos >= 0 || self->has_uneven_frames ? packet->dts : AV_NOPTS_VALUE;
+  int64_t time = fill_in_times(self, stated);
   if (!self->goes_by_dts && self->order.has_keyframe && time < time_at(self, self->added - 1)) {
     container_fail_corrupt(self->file, "only some of its times are in the order in which frames are shown");
   }
-  // A packet without a position has no written time, though FFmpeg may have counted one.
   if (!self->goes_by_dts || (stated != AV_NOPTS_VALUE && packet->pos >= 0)) settle(self, stated);
   frame_rank rank = frame_order_next(&self->order, self->file, packet);
   self->frames[self->added++ % KEPT_FRAMES] = (stored_frame){packet, rank, time, packet->flags & AV_PKT_FLAG_DISCARD};
@@ -123,7 +152,7 @@ void retiming_add(retiming *self, AVPacket *packet) {
 static int64_t find_lag(const retiming *self, stored_frame first, int64_t shown_at) {
   const AVPacket *packet = first.packet;
   if (self->goes_by_dts) {
-    if (packet->pts == AV_NOPTS_VALUE) return 0;
+    if (packet->pts == AV_NOPTS_VALUE || packet->pos < 0) return 0;
     if (packet->pts > packet->dts) return av_sat_sub64(shown_at, packet->pts);
   }
   return first.is_edited_out ? self->delay * self->frame_length : av_sat_sub64(time_at(self, self->taken + self->delay), first.time);

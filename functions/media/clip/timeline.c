@@ -79,6 +79,7 @@ static AVPacket *read_stored_packet(timeline *self) {
     return NULL;
   }
   if (container_is(self->file, "avi")) packet->pts = packet->dts;
+  self->lacks_times |= broadcast_is_out_of_step(self->file, packet);
   if (broadcast_clock_jumps(self->file, packet) && self->is_after_keyframe) {
     self->has_clock_jumped = true;
     av_packet_free(&packet);
@@ -190,6 +191,13 @@ static int64_t time_of_first_frame(timeline *self) {
   return time;
 }
 
+// All times count from the first, which a cut may have spoilt. Reading on to the next written ones shows that.
+static void check_first_time(timeline *self) {
+  AVPacket *packet;
+  for (int written = 0; written < 2 && (packet = read_packet(self)) != NULL; av_packet_free(&packet)) written += packet->pos >= 0;
+  self->has_clock_jumped = false;
+}
+
 // Returns when the first frame is really shown.
 static int64_t start_retiming(timeline *self) {
   AVPacket *first;
@@ -206,7 +214,7 @@ static int64_t start_retiming(timeline *self) {
 // For an open timeline. The clip begins after those frames before its first keyframe that refer to what was cut off.
 static void retime(timeline *self) {
   int64_t first = start_retiming(self);
-  if (is_cut_up(self) || first <= self->start) return;
+  if (is_cut_up(self) || (first <= self->start && !container_is(self->file, "mpeg"))) return;
   self->declared_ms = FFMAX(0, self->declared_ms - in_milliseconds(self, av_sat_sub64(first, self->start)));
   self->start = self->edits.pieces->from = FFMIN(first, INT64_MAX - 1);
   self->start_us = av_rescale_q(self->start, self->file->track->time_base, AV_TIME_BASE_Q);
@@ -239,6 +247,7 @@ static timeline open_following(container *file, bool follows_one_edit) {
   // Unless the demuxer follows an edit list, only the first packet tells.
   if (self.start == AV_NOPTS_VALUE || !container_is(file, "mov") || is_cut_up(&self)) {
     self.start = time_of_first_frame(&self);
+    if (container_is(file, "mpeg")) check_first_time(&self);
     if (self.lacks_times) self.start = start_retiming(&self);
   }
   if (file->has_fragments && !is_cut_up(&self) && self.start < 0) {
