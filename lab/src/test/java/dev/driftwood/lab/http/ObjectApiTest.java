@@ -56,6 +56,13 @@ class ObjectApiTest {
         Retrying.untilOk(Duration.ofMinutes(1), () -> holder.createBucket("box"));
     }
 
+    @Test
+    void aPutMaySayThatItReplacesMetadataAsS3fsDoes() {
+        holder.put("box/kept-mode", "bytes", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mode", "33188").orThrow();
+
+        assertThat(stranger.get("box/kept-mode").header("x-amz-meta-mode")).contains("33188");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 16_384, 100_000, 256 << 10, (256 << 10) + 1, 1 << 20, 5_000_001})
     void whatWasPutAtOneNodeComesBackFromEveryNode(int size) throws NoSuchAlgorithmException {
@@ -354,7 +361,7 @@ class ObjectApiTest {
 
     @ParameterizedTest
     @CsvSource({
-        "501, PUT, /box/a, x-amz-metadata-directive, REPLACE",
+        "501, PUT, /box/a, x-amz-metadata-directive, COPY",
         "501, PUT, /box/a, If-Modified-Since, 'Mon, 04 Jan 2027 10:00:00 GMT'",
         "501, PUT, /box/a, Range, bytes=0-1",
         "501, POST, /box/a?uploads, If-None-Match, *",
