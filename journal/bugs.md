@@ -257,6 +257,10 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2986](2986-a-derived-matrix-knew-three-gamuts.md) | A derived matrix knew only three gamuts |
 | [2987](2987-version-2-refused-two-of-boto3s-urls.md) | Version 2 refused two of boto3's URLs |
 | [2988](2988-a-restore-in-parts-was-refused.md) | Restoring the current version in parts was refused |
+| [2923](2923-times-of-program-streams.md) | Program streams gave nearby frames, and cut ones too great a length |
+| [2924](2924-s3fs-could-not-keep-a-files-mode.md) | s3fs could not keep a file's mode |
+| [2925](2925-long-copies-and-old-urls-again.md) | Silent copies and URLs of Version 2 were tried again |
+| [2969](2969-two-full-disks-elect-nobody.md) | Two full disks elect no leader (open) |
 
 ## Saved data: consensus, old disks and full disks
 

@@ -32,7 +32,8 @@ final class PutOperations {
     Response put(ObjectName name, Request request, Caller caller) throws IOException {
         // s3fs sends that with a file whose times or mode it has changed.
         if (!request.header(DIRECTIVE).orElse("REPLACE").equals("REPLACE")) {
-            throw ErrorCode.NOT_IMPLEMENTED.because("A put always replaces metadata, so " + DIRECTIVE + " can only be REPLACE.");
+            throw ErrorCode.NOT_IMPLEMENTED.because(
+                    "A put always replaces metadata, so " + DIRECTIVE + " can only be REPLACE.");
         }
         WriteResult.Written written = storage.upload(
                 name,

@@ -71,7 +71,9 @@ enum S3Operation {
     PUT_OBJECT(
             "PUT",
             Scope.OBJECT,
-            Inputs.WRITE.withHeaders(ObjectHeaders.USER_PREFIX, Tags.HEADER, PutOperations.DIRECTIVE).withBody()),
+            Inputs.WRITE
+                    .withHeaders(ObjectHeaders.USER_PREFIX, Tags.HEADER, PutOperations.DIRECTIVE)
+                    .withBody()),
     COPY_OBJECT(
             "PUT",
             Scope.COPY,

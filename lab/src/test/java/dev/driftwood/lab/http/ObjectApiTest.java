@@ -58,7 +58,8 @@ class ObjectApiTest {
 
     @Test
     void aPutMaySayThatItReplacesMetadataAsS3fsDoes() {
-        holder.put("box/kept-mode", "bytes", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mode", "33188").orThrow();
+        holder.put("box/kept-mode", "bytes", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mode", "33188")
+                .orThrow();
 
         assertThat(stranger.get("box/kept-mode").header("x-amz-meta-mode")).contains("33188");
     }
