@@ -72,7 +72,8 @@ public enum FormatVersion {
     V42("b3f2bf2efe28", "Appends that only catch up, acceptance that awaits a commit, and the wait for admission"),
     V43("5000e25deda2", "Commands' formats, one record of reads, ages of versions, mended states, and lost writes"),
     V44("f6dce29dc5e9", "Parity and spares, receipts of writes, marks of copies, and notices without dates"),
-    V45("21d774ba833c", "Missing receipts, salvage, early runs, moments of listings, and gaps between turns"),
+    V45("676352188a22", "Missing receipts, lost rows, moments of listings, gaps between turns, and orders for notices"),
+    V46("e9567a2125d7", "Salvage, checks of bans, early runs, the last ballast, and the pages of renditions"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
