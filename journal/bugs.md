@@ -261,6 +261,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2924](2924-s3fs-could-not-keep-a-files-mode.md) | s3fs could not keep a file's mode |
 | [2925](2925-long-copies-and-old-urls-again.md) | Silent copies and URLs of Version 2 were tried again |
 | [2969](2969-two-full-disks-elect-nobody.md) | Two full disks elect no leader (open) |
+| [2970](2970-a-test-removed-the-wrong-table.md) | A test removed the wrong table |
 
 ## Saved data: consensus, old disks and full disks
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.Damage;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.wire.Row;
@@ -28,20 +27,7 @@ class StateFolderTest {
         try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime)) {
             var state = new StateFolder(GroupId.MAP, path.resolve("state"), memory);
             for (int index = 0; index < flushes; index++) {
-                try (var writer = state.writer()) {
-                    writer.add(Rows.newBuilder()
-                            .addRows(Row.newBuilder()
-                                    .setKey(ByteString.copyFrom(new byte[1]))
-                                    .setValue(ReplicaDatabase.NOTHING_APPLIED.toBuilder()
-                                            .setIndex(index)
-                                            .build()
-                                            .toByteString()))
-                            .addRows(Row.newBuilder()
-                                    .setKey(ByteString.copyFromUtf8("row " + index))
-                                    .setValue(ByteString.copyFrom(new byte[RocksMemoryBudget.LEAST_BLOB_BYTES])))
-                            .setIsLast(true)
-                            .build());
-                }
+                flushEntry(state, index);
                 if (index == 3) {
                     try (var db = memory.open(state.path())) {
                         db.compactRange();
@@ -66,17 +52,30 @@ class StateFolderTest {
         }
     }
 
+    private static void flushEntry(StateFolder state, int index) {
+        try (var writer = state.writer()) {
+            writer.add(Rows.newBuilder()
+                    .addRows(Row.newBuilder()
+                            .setKey(ByteString.copyFrom(new byte[1]))
+                            .setValue(ReplicaDatabase.NOTHING_APPLIED.toBuilder()
+                                    .setIndex(index)
+                                    .build()
+                                    .toByteString()))
+                    .addRows(Row.newBuilder()
+                            .setKey(ByteString.copyFromUtf8("row " + index))
+                            .setValue(ByteString.copyFrom(new byte[RocksMemoryBudget.LEAST_BLOB_BYTES])))
+                    .setIsLast(true)
+                    .build());
+        }
+    }
+
     /** Opening it for writing would delete the table that has the missing one's rows. */
     @Test
     void aMissingTableIsNotTakenForLostBesideOneThatTheManifestDoesNotName(@TempDir Path path) throws Exception {
         try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime)) {
-            try (var database = new ReplicaDatabase(GroupId.MAP, path, memory)) {
-                for (int index = 0; index < 2; index++) {
-                    database.applyConfiguration(1, index, ByteString.EMPTY, CommittedMembers.UNKNOWN);
-                    database.flush();
-                }
-            }
             var state = new StateFolder(GroupId.MAP, path, memory);
+            flushEntry(state, 0);
+            flushEntry(state, 1);
             Path unnamed = Files.move(Collections.min(state.filesOfRows()), path.resolve("000099.sst"));
 
             assertThatThrownBy(state::appliedDespiteDamage).isInstanceOf(DamagedReplicaException.class);
