@@ -13,7 +13,7 @@ reports=$root/build/test-reports
 readonly NEEDS_PROCESSES='\b(ClusterFixture|LocalCluster|Campaign|Terminal|Workbench|Corpus|lab\.invocation)\b'
 readonly NEEDS_CLUSTER_OR_CODEC='\b(TestCluster|StoreRig|StoreScenario|Scripts|[A-Za-z]*Simulation(Test)?|RealCodecTest)\b|build/(examples|functions|tools)'
 # It measures its JVM, which other classes would disturb.
-readonly NEEDS_OWN_JVM='\b(Heap|ManagementFactory|System\.gc|totalMemory|/proc/self|FifoVirtualThreadScheduler|SpareCarriers|Logging)\b'
+readonly NEEDS_OWN_JVM='\b(Heap|ManagementFactory|System\.gc|totalMemory|FifoVirtualThreadScheduler|SpareCarriers|Logging)\b|/proc/self'
 
 # A cluster of real processes passes on two cores, and needs more only for the moments when all of its nodes start.
 readonly CORES_FOR_PROCESSES=3
