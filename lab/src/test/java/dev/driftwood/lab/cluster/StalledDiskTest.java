@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -100,9 +101,21 @@ class StalledDiskTest {
 
     @Test
     void callsThatASlowDiskCouldNotServeAreRefusedBeforeTheyAreAccepted() {
+        someCallsSucceedAndTheRestAreRefused(withoutReadCache(0), _ -> {});
+    }
+
+    /** Scrubbing would keep this disk busy for 40 s. */
+    @Test
+    void scrubbingDoesNotGetThemAllRefused() {
+        someCallsSucceedAndTheRestAreRefused(withoutReadCache(0).withSetting("store.scrub_pause", "1s"), process -> {
+            long before = process.diskReadBytes();
+            await().atMost(PATIENCE).until(() -> process.diskReadBytes() > before + 2 * MIB);
+        });
+    }
+
+    private static void someCallsSucceedAndTheRestAreRefused(ClusterSpec spec, Consumer<HostProcess> beforeTheCalls) {
         ClusterFixture.assumeNetworkRights();
-        LabNode node =
-                LAB.start(withoutReadCache(0)).deployShippedFunctions("sample").node("s0");
+        LabNode node = LAB.start(spec).deployShippedFunctions("sample").node("s0");
         NodeClient client = node.client();
         byte[] content = new byte[MIB];
         new Random(1).nextBytes(content);
@@ -119,6 +132,7 @@ class StalledDiskTest {
         List<InvocationReply> replies;
         try {
             client.get("lab/" + names.getFirst()).orThrow();
+            beforeTheCalls.accept(node.process().orElseThrow());
             replies = Parallel.map(names, names.size(), name -> checksum.apply(name, name));
         } finally {
             node.restoreDiskSpeed();

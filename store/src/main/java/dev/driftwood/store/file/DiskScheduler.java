@@ -43,7 +43,7 @@ public final class DiskScheduler {
     /** A sound disk can fall this far behind, because of another's syncs or of busy cores. */
     private static final Duration LONGEST_HICCUP = Duration.ofSeconds(1);
 
-    record Read(long since, long position, int bytes, Runnable work) {}
+    record Read(long since, long position, int bytes, boolean isBackground, Runnable work) {}
 
     private final Executor threads;
     private final LongSupplier nanoTime;
@@ -53,6 +53,9 @@ public final class DiskScheduler {
     private long bytesWaiting;
     private long bytesAtTheDisk;
     private int readsAtTheDisk;
+
+    /** Those that are waiting or at the disk, other than background work. */
+    private int clientsReads;
 
     /** The recent reads' bytes, and the time that the disk was busy for them. */
     private double recentBytes = (double) READS_AVERAGED * Frame.BYTES;
@@ -93,14 +96,17 @@ public final class DiskScheduler {
         return isAdmitted;
     }
 
-    /** The time since a read last ended counts against the disk, so one that stalls shows it without ending any. */
+    /**
+     * The time since a read last ended counts against the disk, so one that stalls shows it without ending any. Background
+     * work alone is no backlog: it takes whatever clients leave, so refusing them for it would leave it the whole disk.
+     */
     public synchronized DiskLoad load() {
         long sinceProgress = nanoTime.getAsLong() - progressAt;
         if (isIdle()) {
             return new DiskLoad(Duration.ZERO, recentNanos / recentBytes).after(sinceProgress);
         }
         double nanosPerByte = (recentNanos + (double) sinceProgress) / recentBytes;
-        long backlogNanos = (long) (nanosPerByte * (double) (bytesWaiting + bytesAtTheDisk));
+        long backlogNanos = clientsReads == 0 ? 0 : (long) (nanosPerByte * (double) (bytesWaiting + bytesAtTheDisk));
         return new DiskLoad(Duration.ofNanos(backlogNanos), nanosPerByte);
     }
 
@@ -139,7 +145,8 @@ public final class DiskScheduler {
             recentNanos = load().nanosPerByte() * recentBytes;
             progressAt = nanoTime.getAsLong();
         }
-        var read = new Read(since, position, bytes, work);
+        var read = new Read(since, position, bytes, since > nanoTime.getAsLong(), work);
+        clientsReads += read.isBackground() ? 0 : 1;
         waiting.add(read);
         bytesWaiting += bytes;
         startWhatFits();
@@ -151,7 +158,7 @@ public final class DiskScheduler {
         if (since >= read.since() || !waiting.remove(read)) {
             return read;
         }
-        var promoted = new Read(since, read.position(), read.bytes(), read.work());
+        var promoted = new Read(since, read.position(), read.bytes(), read.isBackground(), read.work());
         waiting.add(promoted);
         return promoted;
     }
@@ -194,6 +201,7 @@ public final class DiskScheduler {
         progressAt = now;
         bytesAtTheDisk -= read.bytes();
         readsAtTheDisk--;
+        clientsReads -= read.isBackground() ? 0 : 1;
         startWhatFits();
     }
 }

@@ -110,6 +110,24 @@ class DiskSchedulerTest {
     }
 
     @Test
+    void backgroundWorkAloneGetsNoClientRefused() {
+        Duration timeLeft = Duration.ofMillis(600);
+        submit(100, "scrubbing", disk.backgroundSince());
+        serve(40, AT_10_MIB.multipliedBy(10));
+
+        assertThat(disk.admits(1 << 20, timeLeft)).as("a call on this node").isTrue();
+        assertThat(disk.load().admits(1 << 20, timeLeft)).as("a pull").isTrue();
+        assertThat(disk.load().isFarSlowerThan(DiskLoad.IDLE)).isTrue();
+
+        submit(4, "call", now - Duration.ofSeconds(10).toNanos());
+        assertThat(disk.admits(1 << 20, timeLeft)).as("the next call").isFalse();
+
+        serve(6, AT_10_MIB.multipliedBy(10));
+        assertThat(served).endsWith("call");
+        assertThat(disk.admits(1 << 20, timeLeft)).as("once that is served").isTrue();
+    }
+
+    @Test
     void aQuickDiskIsGivenFewLongRequestsAndASlowOneShortOnes() {
         assertThat(disk.requestBytes()).isEqualTo(2 << 20);
         for (int i = 0; i < 8; i++) {
