@@ -9,6 +9,8 @@ interface EventSender {
         TAKEN,
         /** This event cannot be sent now, but others may, as when a shard that it needs is down. */
         DEFERRED,
+        /** Its invocation may have been accepted. If the event still waits, it is deferred. */
+        UNKNOWN,
         /** No event of this trigger can be sent now, as when its function has been deleted. */
         STALLED
     }

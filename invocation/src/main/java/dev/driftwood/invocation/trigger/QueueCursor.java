@@ -106,7 +106,7 @@ final class QueueCursor {
             bySerial.remove(event.getSerial());
             return;
         }
-        if (result == EventSender.Result.DEFERRED) {
+        if (result != EventSender.Result.STALLED) {
             pending.dueNanos = now + pending.backoffNanos;
             pending.backoffNanos = Math.min(2 * pending.backoffNanos, LONGEST_BACKOFF.toNanos());
         }

@@ -53,6 +53,9 @@ final class TriggerDispatcher {
         long opensAtNanos;
         OptionalLong lastTurnAtNanos = OptionalLong.empty();
 
+        /** The rate bounds invocations, so a send that started none gives its turn back. */
+        boolean hasUnusedTurn;
+
         /** Otherwise all nodes would take their first turns together, however small their shares of the rate. */
         final double phase = ThreadLocalRandom.current().nextDouble();
 
@@ -74,9 +77,13 @@ final class TriggerDispatcher {
         void takeTurn(double perSecond, long now) {
             lastTurnAtNanos =
                     OptionalLong.of(now - Math.min((long) nanosOverdue(perSecond, now), LONGEST_CATCH_UP.toNanos()));
+            hasUnusedTurn = false;
         }
 
         private double nanosOverdue(double perSecond, long now) {
+            if (hasUnusedTurn) {
+                return 0;
+            }
             return lastTurnAtNanos.isEmpty()
                     ? (now - madeAtNanos) - (leadsFirstShard ? 0 : phase) * 1e9 * Math.max(0, 1 / perSecond - 1)
                     : (now - lastTurnAtNanos.getAsLong()) - 1e9 / perSecond;
@@ -191,7 +198,7 @@ final class TriggerDispatcher {
 
     private void send(long subscription, Event event, QueueCursor cursor, SendWindow window) {
         long beganAt = nanoTime.getAsLong();
-        Result result = Result.DEFERRED;
+        Result result = Result.UNKNOWN;
         try {
             result = sender.send(subscription, event);
         } finally {
@@ -203,6 +210,7 @@ final class TriggerDispatcher {
         long now = nanoTime.getAsLong();
         cursor.finish(event, result, now);
         window.sending--;
+        window.hasUnusedTurn |= result == Result.DEFERRED || result == Result.STALLED;
         if (event.getIsWalked()) {
             sendingWalked--;
             restsEndAtNanos.add(now + (now - beganAt));

@@ -93,7 +93,7 @@ record TriggerInvoker(
                 new InvocationRequest.Handling(true, trigger.definition().getNotify(), false));
         return switch (invocations.invoke(request, Optional.of(trigger.originOf(event)), WAIT)) {
             case InvocationReply.Accepted _ -> Result.TAKEN;
-            case InvocationReply.Unknown _ -> Result.DEFERRED;
+            case InvocationReply.Unknown _ -> Result.UNKNOWN;
             case InvocationReply.Refused(var reason, var _) ->
                 switch (reason) {
                     case UNKNOWN_FUNCTION -> Result.STALLED;

@@ -45,6 +45,8 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who waits for whom, and what is bounded. {@link TriggerSimulationTest} has exactly-once. */
 class TriggerDispatcherTest {
@@ -109,6 +111,18 @@ class TriggerDispatcherTest {
         runFor(Duration.ofSeconds(1));
 
         assertThat(sent).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DEFERRED, 1", "STALLED, 1", "UNKNOWN, 0"})
+    void onlyASendThatMayHaveStartedAnInvocationCountsTowardsTheRate(Result first, int started) {
+        rate = 1e-6;
+        IntStream.range(0, 5).forEach(key -> write("box/" + key, 1));
+        onSend = (subscription, event) -> sent.size() == 1 ? first : succeed(accept(subscription, event));
+
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(backlog(1).getWaiting()).isEqualTo(5 - started);
     }
 
     @Test
