@@ -217,15 +217,16 @@ public final class ReplicaDatabase implements AutoCloseable {
 
     /**
      * Applies the commands as the next entry, and throws their effects away. Returns the place of the first that needs a damaged
-     * row. No entry may be applied meanwhile.
+     * row.
      *
-     * @throws NotApplied if the damage is news, so that the state may yet be mended
+     * @throws NotApplied if the damage is news, so that the state may yet be mended, or if it fails while an entry is applied
      */
     public OptionalInt firstToMeetDamage(List<Command> commands, MachineRegistry machines) throws NotApplied {
+        Mark start = mark;
         var next = new Mark(
                 group,
-                applied().toBuilder().setIndex(applied().getIndex() + 1).build(),
-                context().roster());
+                start.applied.toBuilder().setIndex(start.applied.getIndex() + 1).build(),
+                start.context.roster());
         int place = 0;
         handle.acquire();
         try (var pending = new PendingWrites(db)) {
@@ -240,14 +241,23 @@ public final class ReplicaDatabase implements AutoCloseable {
             }
             return OptionalInt.empty();
         } catch (DamagedReplicaException e) {
+            requireStillAt(start);
             if (!bearsDamage) {
                 throw condemn(e);
             }
             return OptionalInt.of(place);
         } catch (RuntimeException | Error e) {
+            requireStillAt(start);
             throw FatalError.stop("cannot apply a command after " + context(), e);
         } finally {
             handle.release();
+        }
+    }
+
+    /** A leader may be deposed during a trial, which then reads rows from both sides of its successor's entries, and proves nothing. */
+    private synchronized void requireStillAt(Mark start) throws NotApplied {
+        if (!mark.equals(start)) {
+            throw new NotApplied("the state of " + group + " has changed under its leader");
         }
     }
 

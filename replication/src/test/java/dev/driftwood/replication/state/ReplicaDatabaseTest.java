@@ -111,6 +111,44 @@ class ReplicaDatabaseTest {
         }
     }
 
+    /** A leader that is deposed during a trial begins to apply its successor's entries. */
+    @Test
+    void aTrialThatSeesHalfOfALaterEntryIsRefusedAndHarmsNothing() throws Exception {
+        var id = new MachineId(3);
+        ByteString key = ByteString.copyFromUtf8("key");
+        Command trial = command(id.value(), 1);
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            machines.register(new ReplicatedMachine() {
+                @Override
+                public MachineId id() {
+                    return id;
+                }
+
+                @Override
+                public ByteString apply(ByteString command, Table table, ApplyContext context) {
+                    if (command.equals(trial.getBody())) {
+                        boolean wasEmpty = table.floor(key).isEmpty();
+                        state.apply(2, 0, List.of(command(id.value(), 2)), machines);
+                        if (table.get(key).isEmpty() != wasEmpty) {
+                            throw new IllegalStateException("its rows contradict each other");
+                        }
+                    }
+                    table.put(key, command);
+                    return command;
+                }
+
+                @Override
+                public ByteString query(ByteString query, TableView table, ApplyContext context) {
+                    return query;
+                }
+            });
+
+            assertThatThrownBy(() -> state.firstToMeetDamage(List.of(trial), machines))
+                    .isInstanceOf(NotApplied.class);
+            assertThat(state.isDamaged()).isFalse();
+        }
+    }
+
     @Test
     void whatSurvivesACrashIsTheStateAfterTheEntryThatItNames() throws Exception {
         List<TableView.Entry> flushed;
