@@ -6,7 +6,6 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 
 /**
  * All that a run and its tasks have learnt of the committed objects. It only grows, and keeps the
@@ -94,24 +92,9 @@ public final class ReadSet {
         return pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
     }
 
-    /**
-     * Whether all its pages were true at one moment during this call. Equal listings alone do not show that, since a key can come
-     * and go between them.
-     */
+    /** Whether all its pages were true at one moment during this call. */
     public boolean doPagesHoldTogether(RepeatedListings committed) {
-        LongStream.Builder witnesses = LongStream.builder();
-        for (ShownPage page : pages) {
-            if (!(committed.list(page.question()) instanceof EffectAnswer.Listing before)
-                    || page.isOutdatedBy(before)) {
-                return false;
-            }
-            page.witnessesIn(before).forEach(witnesses);
-        }
-        committed.passMoment();
-        long[] sorted = witnesses.build().sorted().toArray();
-        return !hasAPageChanged(committed::list)
-                && !committed.mayHaveDeleted(key -> Arrays.binarySearch(sorted, ShownPage.hashOf(key)) >= 0
-                        || pages.stream().anyMatch(page -> page.covers(key)));
+        return new PagesAtOneMoment(pages, committed).hold();
     }
 
     public static StoredKey latestOf(Sighting sighting) {

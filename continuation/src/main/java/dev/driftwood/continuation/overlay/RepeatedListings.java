@@ -8,8 +8,9 @@ import java.util.function.Predicate;
 public interface RepeatedListings {
     EffectAnswer list(Effect.List list);
 
+    /** It may be called again, for a later moment. */
     void passMoment();
 
-    /** Whether such a key may have been deleted between its first listing and now. Any thread may be given the filter. */
+    /** Whether such a key may have been deleted between its first listing and now. If not, the filter has seen every deletion, on any thread. */
     boolean mayHaveDeleted(Predicate<String> matters);
 }

@@ -9,15 +9,18 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.ListedPage;
 import dev.driftwood.continuation.wire.StoredKey;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.LongStream;
 
 /** What one listing showed of the committed objects. A run may list very many, so each key is kept only as a hash. */
 record ShownPage(ListedPage page) {
+    private static final int MAX_WITNESSES = 128;
+
     /** @param deleted the keys that the run's own deletes take out of the listing */
     static ShownPage of(Effect.List list, boolean isProbe, List<String> deleted, EffectAnswer.Listing listing) {
         var blank = blankFor(list).setIsProbe(isProbe);
@@ -53,7 +56,7 @@ record ShownPage(ListedPage page) {
     private ShownPage showing(EffectAnswer.Listing listing) {
         var shown = page.toBuilder().clearKeyHashes().clearVersions().clearLast();
         if (page.getAsFolder()) {
-            firstKeyOfEachName(listing).keySet().forEach(name -> shown.addKeyHashes(hashOf(name)));
+            keysOfEachName(listing).keySet().forEach(name -> shown.addKeyHashes(hashOf(name)));
         } else {
             listing.entries()
                     .forEach(entry -> shown.addKeyHashes(hashOf(entry.key())).addVersions(entry.version()));
@@ -66,12 +69,15 @@ record ShownPage(ListedPage page) {
         return new ShownPage(shown.build());
     }
 
-    private Map<String, String> firstKeyOfEachName(EffectAnswer.Listing listing) {
+    private Map<String, List<String>> keysOfEachName(EffectAnswer.Listing listing) {
         Set<Long> deleted = Set.copyOf(page.getDeletedKeyHashesList());
-        Map<String, String> byName = new LinkedHashMap<>();
+        Map<String, List<String>> byName = new LinkedHashMap<>();
         for (var entry : listing.entries()) {
             boolean standsForItself = page.getIsProbe() || deleted.contains(hashOf(entry.key()));
-            byName.putIfAbsent(standsForItself ? entry.key() : nameIn(page.getPrefix(), entry.key()), entry.key());
+            byName.computeIfAbsent(
+                            standsForItself ? entry.key() : nameIn(page.getPrefix(), entry.key()),
+                            _ -> new ArrayList<>())
+                    .add(entry.key());
         }
         return byName;
     }
@@ -97,13 +103,35 @@ record ShownPage(ListedPage page) {
     }
 
     /**
-     * The hash of one key for each name in a later answer. A folder exists for as long as that key does, whatever becomes of its
-     * others, which the page does not cover.
+     * For each name that it shows, the hashes of some keys in a later answer. A folder exists for as long as one of those does, whatever
+     * becomes of its others, which the page does not cover.
      */
-    LongStream witnessesIn(EffectAnswer.Listing now) {
-        return page.getAsFolder()
-                ? firstKeyOfEachName(now).values().stream().mapToLong(ShownPage::hashOf)
-                : LongStream.empty();
+    List<long[]> witnessesIn(EffectAnswer.Listing now) {
+        if (!page.getAsFolder() || page.getKeyHashesCount() == 0) {
+            return List.of();
+        }
+        Collection<List<String>> groups = question().takesAnyEntry()
+                ? List.of(now.entries().stream()
+                        .map(EffectAnswer.Listing.Entry::key)
+                        .toList())
+                : keysOfEachName(now).values();
+        return groups.stream()
+                .map(keys -> keys.stream()
+                        .limit(MAX_WITNESSES)
+                        .mapToLong(ShownPage::hashOf)
+                        .toArray())
+                .toList();
+    }
+
+    /** Whether it asks only if its folder exists, and the answer rests on an object rather than on a grant or a bucket. */
+    boolean isProvedByOneKeyOf(EffectAnswer now) {
+        return question().takesAnyEntry()
+                && now instanceof EffectAnswer.Listing(var entries)
+                && entries.stream().anyMatch(entry -> entry.version() != 0);
+    }
+
+    Effect.List questionForWitnesses() {
+        return new Effect.List(page.getPrefix(), "", MAX_WITNESSES, true);
     }
 
     /** For a key that it covers. */

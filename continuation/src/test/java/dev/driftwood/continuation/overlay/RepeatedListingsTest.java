@@ -8,10 +8,13 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalTransaction;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,9 +50,15 @@ class RepeatedListingsTest implements RepeatedListings {
     }
 
     @ParameterizedTest
-    @CsvSource({"box/a/file, false", "box/a/sub/first, false", "box/a/sub/second, true", "box/b/other, true"})
+    @CsvSource({
+        "box/a/file, false",
+        "box/a/only/one, false",
+        "box/a/sub/first, true",
+        "box/a/sub/second, true",
+        "box/b/other, true"
+    })
     void aKeyThatIsAwayForAMomentMattersOnlyIfANameMayHaveGoneWithIt(String key, boolean holds) {
-        List.of("box/a/file", "box/a/sub/first", "box/a/sub/second", "box/b/other")
+        List.of("box/a/file", "box/a/only/one", "box/a/sub/first", "box/a/sub/second", "box/b/other")
                 .forEach(this::put);
         show(new Effect.List("box/a/", "", 10, true));
         atTheMoment = () -> {
@@ -58,6 +67,35 @@ class RepeatedListingsTest implements RepeatedListings {
         };
 
         assertThat(reads.doPagesHoldTogether(this)).isEqualTo(holds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueueThatIsBeingConsumedStillExists(boolean isProbed) {
+        var queue = new ArrayDeque<>(List.of("box/a/queue/1", "box/a/queue/2", "box/a/queue/3", "box/a/queue/4"));
+        queue.forEach(this::put);
+        show(isProbed ? Effect.List.anyIn("box/a/queue/") : new Effect.List("box/a/", "", 10, true));
+        atTheMoment = () -> delete(queue.remove());
+
+        assertThat(reads.doPagesHoldTogether(this)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotIfItMayHaveBeenEmpty(boolean isProbed) {
+        var names = new AtomicInteger();
+        var queue = new ArrayList<String>();
+        Runnable replaceAll = () -> {
+            queue.forEach(this::delete);
+            queue.clear();
+            IntStream.range(0, 3).forEach(_ -> queue.add("box/a/queue/" + names.incrementAndGet()));
+            queue.forEach(this::put);
+        };
+        replaceAll.run();
+        show(isProbed ? Effect.List.anyIn("box/a/queue/") : new Effect.List("box/a/", "", 10, true));
+        atTheMoment = replaceAll;
+
+        assertThat(reads.doPagesHoldTogether(this)).isFalse();
     }
 
     @Test
@@ -70,7 +108,7 @@ class RepeatedListingsTest implements RepeatedListings {
 
     private void show(Effect.List list) {
         beforeEachListing.accept(list);
-        var _ = reads.list(list, false, List.of(), objects);
+        var _ = reads.list(list, list.isProbe(), List.of(), objects);
         deleted.clear();
     }
 
