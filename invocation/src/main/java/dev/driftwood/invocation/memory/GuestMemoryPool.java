@@ -45,6 +45,9 @@ public final class GuestMemoryPool implements AutoCloseable {
     /** Continuations that have been parked for a while are spilled, unasked, until this much is free. */
     private static final double COMFORTABLY_FREE = 0.25;
 
+    /** While this much stays free, nothing is kept back for an older call that is not waiting. */
+    private static final double PLENTY_FREE = 0.5;
+
     /** Large heaps take turns, and more than this would not get theirs in time. */
     private static final int MOST_WAITING = 16;
 
@@ -62,7 +65,7 @@ public final class GuestMemoryPool implements AutoCloseable {
 
     private final Set<GuestMemoryLease> parents = ConcurrentHashMap.newKeySet();
 
-    private final MemoryPrecedence precedence = new MemoryPrecedence(MonotonicClock.SYSTEM);
+    private final MemoryPrecedence precedence;
     private final AtomicLong drawnBytes = new AtomicLong();
     private final AtomicLong outcomesBytes = new AtomicLong();
     private final Thread reliever =
@@ -70,6 +73,11 @@ public final class GuestMemoryPool implements AutoCloseable {
     private volatile boolean closed;
 
     public GuestMemoryPool(Budget budget, SpillFolder folder, BlockingListener stalls) {
+        this(budget, folder, stalls, new MemoryPrecedence(MonotonicClock.SYSTEM));
+    }
+
+    GuestMemoryPool(Budget budget, SpillFolder folder, BlockingListener stalls, MemoryPrecedence precedence) {
+        this.precedence = precedence;
         this.budget = budget;
         this.folder = folder;
         this.stalls = stalls;
@@ -150,7 +158,12 @@ public final class GuestMemoryPool implements AutoCloseable {
     private boolean mustYield(GuestMemoryLease lodger, long bytes) {
         return lodger.hasLackedMemory()
                 && !fits(lodger.bytesWhenAlone() + bytes, 1 - SMALL_SHARE)
-                && precedence.isBehindAnother(lodger.head());
+                && precedence.isBehindAnother(lodger.head())
+                && (!isFree(bytes, PLENTY_FREE) || isAnOlderWaiting(lodger.head()));
+    }
+
+    private boolean isAnOlderWaiting(GuestMemoryLease call) {
+        return waiting.keySet().stream().anyMatch(other -> GuestMemoryLease.BY_AGE.compare(other.head(), call) < 0);
     }
 
     void forget(GuestMemoryLease closed) {

@@ -10,9 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GuestMemoryPoolTest {
     private static final int MIB = 1 << 20;
@@ -126,6 +130,33 @@ class GuestMemoryPoolTest {
 
             var _ = Deadline.after(clock, Duration.ofMinutes(1)).pause(Duration.ofSeconds(1));
             assertThat(precedence.isBehindAnother(younger)).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, false, true", "45, false, false", "10, true, false"})
+    void aCallThatOnceLackedMemoryYieldsOnlyWhileThatIsScarceOrAnOlderOneWaits(
+            int oldersMib, boolean doesOlderWait, boolean isServedAtOnce) throws IOException {
+        var waits = new Semaphore(0);
+        var giveUp = new AtomicReference<Runnable>(waits::release);
+        BlockingListener stalls = () -> {
+            giveUp.get().run();
+            return () -> {};
+        };
+        try (var lodgings = new GuestMemoryPool(
+                budget, new SpillFolder(folder, MIB), stalls, new MemoryPrecedence(new VirtualClock(0)))) {
+            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
+            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+            assertThat(lodgings.newLodger(3, () -> 0).tryReserve(20 * MIB)).isTrue();
+            List.of(older, younger).forEach(GuestMemoryLease::noteLackOfMemory);
+            assertThat(older.tryReserve((long) oldersMib * MIB)).isTrue();
+            var olderGrew = CompletableFuture.supplyAsync(() -> doesOlderWait && older.tryReserve(70 * MIB));
+            waits.acquireUninterruptibly(doesOlderWait ? 1 : 0);
+            giveUp.set(younger::cancel);
+
+            assertThat(younger.tryReserve(10 * MIB)).isEqualTo(isServedAtOnce);
+            older.cancel();
+            assertThat(olderGrew.join()).isFalse();
         }
     }
 
