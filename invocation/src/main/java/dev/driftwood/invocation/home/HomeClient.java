@@ -220,7 +220,7 @@ public final class HomeClient {
                 // The send can still join an earlier one.
                 return false;
             }
-            throw e.beforeAcceptance();
+            throw e;
         }
     }
 

@@ -54,6 +54,9 @@ public final class PendingSubmission {
     /** A send that is still held back at this age is refused. The time for counting its run is added, as far as it can be. */
     public static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
 
+    /** Until then, the node of an attempt that awaits its commit may still find it too slow for its rivals. */
+    private static final Duration EARLIEST_ACCEPTANCE_WITHOUT_COMMIT = LATEST_DEFERRAL.plus(DEFERRAL.dividedBy(2));
+
     /** Only a send that started early is so old when it is accepted. */
     private static final Duration UNDER_WAY_AFTER = Duration.ofMillis(400);
 
@@ -77,6 +80,7 @@ public final class PendingSubmission {
     private volatile Duration deferredUntilAge = Duration.ZERO;
     private volatile Duration refusedAtAge = LATEST_DEFERRAL;
     private volatile boolean isRunCounted;
+    private volatile boolean isRunAccountedFor;
     private volatile boolean wasLastHeldBack;
     private volatile boolean mayAwaitCommit = true;
     private volatile Duration commitLatency = Duration.ZERO;
@@ -100,7 +104,13 @@ public final class PendingSubmission {
     /** Returns whether its function may start before it is accepted. */
     public boolean countEarlyRun() throws HomeUnreachable {
         Duration ageBefore = age.get();
-        isRunCounted = homes.beginEarlyRun(request, LATEST_PROPOSAL.minus(ageBefore));
+        try {
+            isRunCounted = homes.beginEarlyRun(request, LATEST_PROPOSAL.minus(ageBefore));
+        } catch (HomeUnreachable e) {
+            isRunCounted = e.mayApply();
+            isRunAccountedFor = true;
+            throw e.beforeAcceptance();
+        }
         refusedAtAge = Collections.min(List.of(
                 LATEST_DEFERRAL.plus(age.get().minus(ageBefore)), LATEST_PROPOSAL.minus(DEFERRAL.dividedBy(2))));
         return isRunCounted;
@@ -111,6 +121,11 @@ public final class PendingSubmission {
         return isRunCounted;
     }
 
+    /** Whether its run never began, or has lived to ask for a verdict. Any other may have killed its node. */
+    public boolean isRunAccountedFor() {
+        return isRunAccountedFor;
+    }
+
     /** Has it accepted for an attempt that started early, unless that has been tried already. */
     public Acceptance claim(FirstStep first) {
         if (defers(first)) {
@@ -119,6 +134,7 @@ public final class PendingSubmission {
                     .setArguments(first.hasRunsAgain() ? request.getArguments() : "")
                     .build();
         }
+        isRunAccountedFor = true;
         boolean carriedStep = propose(first.hasAwaitsCommit() ? FirstStep.getDefaultInstance() : first, Asker.ATTEMPT);
         try {
             Verdict answer = verdict();
@@ -151,9 +167,9 @@ public final class PendingSubmission {
     /** Returns true if its acceptance may wait. */
     private boolean defer() {
         Duration now = age.get();
-        if (now.compareTo(LATEST_DEFERRAL) < 0) {
-            deferredUntilAge = now.plus(DEFERRAL);
-        }
+        deferredUntilAge = now.compareTo(LATEST_DEFERRAL) < 0
+                ? now.plus(DEFERRAL)
+                : Collections.max(List.of(deferredUntilAge, EARLIEST_ACCEPTANCE_WITHOUT_COMMIT));
         return !isProposed.get() && now.compareTo(deferredUntilAge) < 0;
     }
 
@@ -312,7 +328,9 @@ public final class PendingSubmission {
             }
             answer = homes.accept(request, first, answer.getStamp());
         }
-        isRunCounted = false;
+        if (answer.hasEntry()) {
+            isRunCounted = false;
+        }
         return answer;
     }
 

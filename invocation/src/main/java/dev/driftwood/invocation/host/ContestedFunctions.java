@@ -32,7 +32,7 @@ public final class ContestedFunctions {
     /** A command then takes about half a second, and losing one run costs a third of an invocation's time. */
     private static final Duration LAG_OF_FULL_CORES = Duration.ofMillis(20);
 
-    /** Its gateway would accept it a moment later. One that has only just got its turn has until then to plan. */
+    /** Its gateway, which counts from the send, would accept it a moment later. One that has only just got its turn has until then to plan. */
     private static final Duration LAST_CHANCE_TO_REFUSE = PendingSubmission.LATEST_DEFERRAL.plusMillis(200);
 
     /** All are by the hash of the module. */
@@ -91,7 +91,7 @@ public final class ContestedFunctions {
     boolean isTooSlowForItsRivals(Attempt attempt, Duration lag, long nowNanos) {
         return lag.compareTo(LAG_OF_FULL_CORES) >= 0
                 && hasRivals(attempt.journey().code())
-                && isOlder(attempt, LAST_CHANCE_TO_REFUSE, nowNanos);
+                && nowNanos - attempt.journey().sentAtNanos() > LAST_CHANCE_TO_REFUSE.toNanos();
     }
 
     /** Whether it may yet have to queue or to run again, so that it had better be accepted with its commit. Any thread may ask. */

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 
 /**
@@ -41,6 +42,8 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
     private static final int MAX_REFUSED_UNHEARD = 4096;
 
     private final Transport transport;
+    private final HomeClient homes;
+    private final Executor background;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
 
     /** Their runs stay counted until their attempts prove to be alive. */
@@ -58,12 +61,19 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
             .asMap();
 
     public EarlyAttemptClaimService(Transport transport, HomeClient homes) {
+        this(transport, homes, Thread::startVirtualThread);
+    }
+
+    /** @param background runs what no client waits for */
+    EarlyAttemptClaimService(Transport transport, HomeClient homes, Executor background) {
         this.transport = transport;
+        this.homes = homes;
+        this.background = background;
         transport.serve(CLAIM, (claim, _) -> {
             var key = new SendId(claim.getId(), claim.getSeed());
             PendingSubmission send = sends.get(key);
             if (refusedUnheard.asMap().remove(key) != null) {
-                endEarlyRun(homes, claim);
+                endEarlyRun(claim.getId(), claim.getSeed());
             }
             return send == null
                     ? answered.getOrDefault(key, Acceptance.getDefaultInstance())
@@ -71,9 +81,9 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
         });
     }
 
-    private static void endEarlyRun(HomeClient homes, Claim late) {
+    private void endEarlyRun(String id, long seed) {
         try {
-            var _ = homes.endEarlyRun(late.getId(), late.getSeed());
+            var _ = homes.endEarlyRun(id, seed);
         } catch (HomeUnreachable _) {
             // At worst, the id's next send is accepted before it runs.
         }
@@ -90,6 +100,9 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
         return () -> {
             if (send.mayBeRunning() && !send.isAwaitingHome()) {
                 answered.put(key, send.claim(FirstStep.getDefaultInstance()));
+            } else if (send.leavesItsRunCounted() && send.isRunAccountedFor()) {
+                background.execute(
+                        () -> endEarlyRun(send.request().getId(), send.request().getSeed()));
             } else if (send.leavesItsRunCounted()) {
                 refusedUnheard.put(key, true);
             }

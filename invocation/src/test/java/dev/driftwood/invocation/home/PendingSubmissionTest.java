@@ -207,6 +207,17 @@ class PendingSubmissionTest {
     }
 
     @Test
+    void oneThatFirstReportsAfterSecondsCanStillBeRefusedAsTooSlowForItsRivals() {
+        PendingSubmission send = send("id", NOON);
+        now = now.plusMillis(3100);
+        assertThat(send.claim(AWAITS_COMMIT).getIsDeferred()).isTrue();
+        now = now.plusMillis(300);
+
+        assertThat(send.claim(HELD_BACK).hasNumber()).isFalse();
+        assertThat(home.proposals).isEmpty();
+    }
+
+    @Test
     void oneWhoseAttemptIsNotHeardOfWaitsForSecondsAndIsThenAccepted() throws HomeUnreachable {
         PendingSubmission send = send("id", NOON);
         now = now.plusSeconds(1);

@@ -55,6 +55,20 @@ class ContestedFunctionsTest {
                 .isTrue();
     }
 
+    @Test
+    void theTimeBeforeItBeganCountsTooSinceItsGatewayCountsIt() {
+        Attempt slow = holding();
+        slow.journey().wasAdmittedAfter(Duration.ofSeconds(2));
+        Attempt rival = waiting();
+        contested.review(List.of(rival), whenAged(rival, 2));
+        Duration full = Duration.ofMillis(50);
+
+        assertThat(contested.isTooSlowForItsRivals(slow, full, whenAged(slow, 1)))
+                .isFalse();
+        assertThat(contested.isTooSlowForItsRivals(slow, full, whenAged(slow, 2)))
+                .isTrue();
+    }
+
     private static long whenAged(Attempt attempt, int seconds) {
         return attempt.journey().beganAtNanos() + Duration.ofSeconds(seconds).toNanos();
     }
