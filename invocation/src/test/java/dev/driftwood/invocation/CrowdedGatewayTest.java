@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.CompletionNotifier;
@@ -30,7 +32,6 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.Transport;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -73,6 +74,34 @@ class CrowdedGatewayTest {
         }
     }
 
+    /** A run of the id has left no word, and may have killed its node. */
+    @Test
+    void butAResendOfAnIdThatHasRunEarlyIsAcceptedBeforeItRunsAgain(@TempDir Path folder) throws Exception {
+        Request.Builder send = Request.newBuilder().setId("id").setGateway(LoneTransport.SELF.toString());
+        assertThat(new PendingSubmission(homes, send.setSeed(1).build(), () -> Duration.ZERO).countEarlyRun())
+                .isTrue();
+        var memory = new Budget("functions", 1 << 20);
+        try (Transport transport = LoneTransport.open();
+                var guestMemoryPool = new GuestMemoryPool(memory, new SpillFolder(folder, 0), pool);
+                var resend = new SendAdmission.Permit(
+                        send.setSeed(2).build(),
+                        0,
+                        false,
+                        true,
+                        Optional.empty(),
+                        memory.tryTake(1).orElseThrow())) {
+            crowd(guestMemoryPool);
+
+            var _ = crowdedSubmitter(transport, guestMemoryPool, new VirtualClock(0))
+                    .submit(resend, Duration.ZERO);
+
+            assertThat(homes.find("id").map(entry -> entry.getRequest().getSeed()))
+                    .contains(2L);
+        } finally {
+            end.complete(Step.Abandoned.CANCELLED);
+        }
+    }
+
     /** Two calls wait for memory, so the third will be held back. */
     private void crowd(GuestMemoryPool guestMemoryPool) throws InterruptedException {
         var waiting = new Semaphore(0);
@@ -94,7 +123,7 @@ class CrowdedGatewayTest {
 
     /** Returns once its node is crowded. It admits every call. It cannot load code, so its attempts are lost. */
     @SuppressWarnings("NullAway")
-    private Invocations gateway(Transport transport, GuestMemoryPool guestMemoryPool) {
+    private Submitter crowdedSubmitter(Transport transport, GuestMemoryPool guestMemoryPool, MonotonicClock clock) {
         var meters = new SimpleMeterRegistry();
         var admission = new InvocationAdmission(
                 new AdmissionController(1, () -> Duration.ZERO, System::nanoTime),
@@ -110,33 +139,38 @@ class CrowdedGatewayTest {
         while (!host.isCrowdedBy(CODE.getHash())) {
             Thread.onSpinWait();
         }
+        return new Submitter(
+                homes,
+                LookUps.breakerOfOneHealthyShard(),
+                host,
+                claims,
+                new CompletionNotifier(transport, new Budget("endings", 1 << 20), _ -> {}),
+                null,
+                Tracing.OFF,
+                new SpeculationBudget(),
+                clock);
+    }
+
+    @SuppressWarnings("NullAway")
+    private Invocations gateway(Transport transport, GuestMemoryPool guestMemoryPool) {
+        MonotonicClock clock = MonotonicClock.SYSTEM;
+        Submitter submitter = crowdedSubmitter(transport, guestMemoryPool, clock);
         var nanos = new AtomicLong();
         var slowStart = new SlowStart(nanos::get);
         nanos.set(Duration.ofDays(1).toNanos());
-        ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
         var memory = new Budget("waiters", 1 << 20);
-        MonotonicClock clock = MonotonicClock.SYSTEM;
         return new Invocations(
                 new SendAdmission(
                         LoneTransport.SELF,
                         null,
-                        breaker,
-                        host,
+                        submitter.breaker(),
+                        submitter.host(),
                         memory,
                         Tracing.OFF,
                         slowStart,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
-                new Submitter(
-                        homes,
-                        breaker,
-                        host,
-                        claims,
-                        new CompletionNotifier(transport, new Budget("endings", 1 << 20), _ -> {}),
-                        null,
-                        Tracing.OFF,
-                        new SpeculationBudget(),
-                        clock),
+                submitter,
                 new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
                 entry -> entry);
     }

@@ -19,6 +19,7 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -74,6 +75,23 @@ class ForkTaskRouterTest {
         try (Continuation rest = ((Step.Yielded) parked).rest();
                 var _ = router.copy(parent, rest).orElseThrow()) {
             assertThat(budget.usedBytes()).as("held before any task starts").isZero();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A fork of many tasks with a very large heap can fail for lack of memory",
+            with = "what it lacks")
+    void aHeapThatFitsOnceIsNotCopiedForEachTask() {
+        Step parked = lease.park(
+                new Step.Yielded(new Effect.Fork(256), new Reserving(lease, budget.capacityBytes() / 2)),
+                Reserving.NEVER_RESTORED);
+
+        try (Continuation rest = ((Step.Yielded) parked).rest();
+                var copies = router.copy(parent, rest).orElseThrow()) {
+            assertThat(copies.lackToShare())
+                    .as("what it lacks to share its heap")
+                    .isEmpty();
         }
     }
 
