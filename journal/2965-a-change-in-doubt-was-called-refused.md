@@ -9,4 +9,4 @@ A deployment and a put of a trigger had the same flaw.
 
 **Fix.** A caller says which results are refusals, and the catalog turns those into 504 once a commit has been in doubt.
 
-**Test.** `TriggerCatalogTest.aPutThatIsOvertakenWhileItsCommitIsInDoubtIsNotSaidToBeRefused`. No test loses the reply of a deployment or a rollback. **Cost.** None.
+**Test.** `TriggerCatalogTest.aPutThatIsOvertakenWhileItsCommitIsInDoubtIsNotSaidToBeRefused`. `ChangesInDoubtTest` does the same for a deployment and a rollback. **Cost.** None.

@@ -8,6 +8,7 @@ import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupRecipient;
@@ -15,6 +16,8 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** One table that stands for every group that keeps the catalog. */
 public final class MemoryCatalog implements GroupCalls {
@@ -27,6 +30,29 @@ public final class MemoryCatalog implements GroupCalls {
 
     public Catalog onANewNode() {
         return new Catalog(this, new SimpleMeterRegistry());
+    }
+
+    /** The node never hears of the first of its commits after which the condition holds, and something else happens meanwhile. */
+    public Catalog onANodeThatLosesAReply(BooleanSupplier once, Runnable meanwhile) {
+        var hasLost = new AtomicBoolean();
+        var calls = new GroupCalls() {
+            @Override
+            public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+                    throws OutcomeUnknown {
+                ByteString reply = MemoryCatalog.this.propose(to, machine, command, deadline);
+                if (!to.equals(GroupId.MAP) || !once.getAsBoolean() || hasLost.getAndSet(true)) {
+                    return reply;
+                }
+                meanwhile.run();
+                throw new OutcomeUnknown("no reply came");
+            }
+
+            @Override
+            public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+                return MemoryCatalog.this.query(to, machine, query, deadline);
+            }
+        };
+        return new Catalog(calls, new SimpleMeterRegistry());
     }
 
     public synchronized void reviveEmpty() {

@@ -131,7 +131,7 @@ public final class Deployment {
         }
     }
 
-    private FunctionVersion takeOver(FunctionRecord record, AwaitedPart image, Consumer<DeploymentStage> progress)
+    FunctionVersion takeOver(FunctionRecord record, AwaitedPart image, Consumer<DeploymentStage> progress)
             throws Overtaken {
         Catalog catalog = services.catalog();
         Takeover takeover;

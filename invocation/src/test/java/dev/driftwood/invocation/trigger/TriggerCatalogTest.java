@@ -45,27 +45,9 @@ class TriggerCatalogTest {
 
     @Test
     void aPutThatIsOvertakenWhileItsCommitIsInDoubtIsNotSaidToBeRefused() {
-        var losesAReply = new GroupCalls() {
-            private boolean hasLost;
-
-            @Override
-            public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
-                    throws OutcomeUnknown {
-                ByteString reply = groups.propose(to, machine, command, deadline);
-                if (hasLost) {
-                    return reply;
-                }
-                hasLost = true;
-                var _ = triggers.save("name", Triggers.draft("box/", "{}", "key"), _ -> true);
-                throw new OutcomeUnknown("no reply came");
-            }
-
-            @Override
-            public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
-                return groups.query(to, machine, query, deadline);
-            }
-        };
-        var unlucky = new TriggerCatalog(new Catalog(losesAReply, new SimpleMeterRegistry()));
+        var unlucky = new TriggerCatalog(groups.onANodeThatLosesAReply(() -> true, () -> {
+            var _ = triggers.save("name", Triggers.draft("box/", "{}", "key"), _ -> true);
+        }));
 
         assertThatCode(() -> unlucky.save("name", Triggers.draft("box/in/", "{}", "key"), _ -> true))
                 .isInstanceOf(StoreException.OutcomeUnknown.class);
