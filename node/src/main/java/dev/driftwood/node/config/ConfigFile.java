@@ -33,9 +33,7 @@ final class ConfigFile {
             Optional.ofNullable(environment.get(variableOf(key)))
                     .filter(text -> !text.isBlank())
                     .ifPresent(text -> variables.put(key, text.strip()));
-            if (Placeholders.patternFor(key)
-                    .matcher(variables.getOrDefault(key, ""))
-                    .find()) {
+            if (Placeholders.areIn(key, variables.getOrDefault(key, ""))) {
                 throw mistakeIn(key, Placeholders.ADVICE);
             }
         }
@@ -125,7 +123,7 @@ final class ConfigFile {
             if (secret.matches("(?s)[" + SettingLine.QUOTES + "].*[" + SettingLine.QUOTES + "]")) {
                 throw mistakeIn(key, subject + " has quotes, which would be part of the secret");
             }
-            if (Placeholders.patternFor(setting.key).matcher(secret).find()) {
+            if (Placeholders.areIn(setting.key, secret)) {
                 throw mistakeIn(key, subject + " holds a variable, which is not expanded");
             }
             if (SettingLine.INVISIBLE.matcher(secret).find()

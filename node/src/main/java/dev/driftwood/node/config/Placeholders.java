@@ -12,29 +12,40 @@ final class Placeholders {
     /** What people put between the words of a name. */
     private static final String SEPARATOR = "[-_.,:/@ ]";
 
-    private static final String VARIABLE = "(\\$(env:)?\\w++|%\\w+%|@\\w+@|<[\\w .-]+>|[#%]?\\{[\\w.-]+}|%\\(\\w+\\)s"
-            + "|\\$\\(.*\\)|\\$\\{.*}|\\{%.*%}|`.* .*`)";
+    private static final Pattern VARIABLE = Pattern.compile("\\$(env:)?\\w+|%\\w+%|@\\w+@|<[\\w .-]+>|[#%]?\\{[\\w.-]+}"
+            + "|%\\(\\w+\\)s|\\$\\(.*\\)|\\$\\{.*}|\\{%.*%}|`.* .*`");
 
-    /** Generated text keeps changing between small letters, capitals and digits. */
-    private static final String GENERATED = "(?>.*?([a-z](?=[A-Z\\d])|[A-Z](?=\\d)|\\d(?=[A-Za-z]))){4}";
+    private static final String USUAL_VARIABLE = "\\$([A-Z_]{3,}|[a-z_]{5,})";
 
-    private static final String WORDS = "[\\w+=!" + SEPARATOR + "]*";
-
-    /**
-     * Generated secrets have such signs too, so only what chance hardly makes counts: any variable in text that a person wrote, one that
-     * stands as a word of its own, one whose name looks like a word, or a name in a closed pair of brackets.
-     */
-    private static final Pattern IN_A_SECRET = Pattern.compile(String.join(
+    /** What chance hardly makes, so that it counts even beside generated text. */
+    private static final Pattern UNMISTAKABLE = Pattern.compile(String.join(
             "|",
-            "^(?!" + GENERATED + ")" + WORDS + VARIABLE + WORDS + "($|" + VARIABLE + ")",
-            "(^|" + SEPARATOR + ")" + VARIABLE + "($|" + SEPARATOR + "|" + VARIABLE + ")",
-            "\\$(\\w*_)?([A-Z]{3,}|[a-z]{3,})\\d*($|\\$|" + SEPARATOR + ")|%[A-Z_]{3,}%",
+            "^(" + VARIABLE + ")$",
+            USUAL_VARIABLE + "$|(^|" + SEPARATOR + ")" + USUAL_VARIABLE + SEPARATOR + "|%[A-Z_]{3,}%",
             "^~/|^__\\w+__$|__[A-Z_]{3,}__",
             "\\$\\{([\\w.:?-]+|\\w+:?[-=?+].*)}|\\$\\(([\\w /.-]+|\\w+ .*)\\)|\\{\\{.*}}|<%.*%>"));
 
+    /** Hardly any generator makes a shorter secret, so each character that one lacks is evidence of a person. */
+    private static final int LEAST_GENERATED_LENGTH = 15;
+
+    private static final double BITS_PER_LACKING_CHARACTER = 0.5;
+    private static final double ENOUGH_BITS = 1;
+
     private Placeholders() {}
 
-    static Pattern patternFor(String key) {
-        return Setting.isSecret(key) ? IN_A_SECRET : ANYWHERE;
+    static boolean areIn(String key, String value) {
+        if (!Setting.isSecret(key)) {
+            return ANYWHERE.matcher(value).find();
+        }
+        return UNMISTAKABLE.matcher(value).find() || (VARIABLE.matcher(value).find() && seemsWritten(value));
+    }
+
+    /** Generated secrets have the signs of variables too, so it is the words in and around them that tell. */
+    private static boolean seemsWritten(String secret) {
+        String words = VARIABLE.matcher(secret)
+                .replaceAll(variable -> variable.group().replaceAll("[\\W_]+", "-"))
+                .replaceAll("^-+|-+$", "");
+        int lacking = Math.max(0, LEAST_GENERATED_LENGTH - secret.length());
+        return WrittenText.evidenceBits(words) + lacking * BITS_PER_LACKING_CHARACTER > ENOUGH_BITS;
     }
 }

@@ -5,6 +5,7 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -25,9 +26,9 @@ record SettingLine(int number, String key, String value) {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[^\\p{L}\\p{N}])");
     private static final Pattern SETTING = Pattern.compile("\\s*[a-z_.]+\\s*=.*");
 
-    private record Doubt(Pattern pattern, String advice) {
+    private record Doubt(Predicate<String> applies, String advice) {
         Doubt(String pattern, String advice) {
-            this(Pattern.compile(pattern), advice);
+            this(Pattern.compile(pattern).asPredicate(), advice);
         }
     }
 
@@ -106,12 +107,12 @@ record SettingLine(int number, String key, String value) {
                 .replaceAll("x")
                 .strip();
         var doubts = new ArrayList<>(DOUBTS);
-        doubts.add(new Doubt(Placeholders.patternFor(key), Placeholders.ADVICE));
+        doubts.add(new Doubt(text -> Placeholders.areIn(key, text), Placeholders.ADVICE));
         if (!Setting.isSecret(key)) {
             doubts.add(UNLESS_SECRET);
         }
         for (Doubt doubt : doubts) {
-            if (doubt.pattern().matcher(unescaped).find()) {
+            if (doubt.applies().test(unescaped)) {
                 throw new Unclear(
                         number,
                         "in '%s', %s. If you mean that character, put a backslash before it"

@@ -2,7 +2,9 @@ package dev.driftwood.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -10,8 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlaceholdersTest {
-    private static final Predicate<String> IS_REFUSED =
-            Placeholders.patternFor("auth.token").asPredicate();
+    private static final String BASE_36 = "abcdefghijklmnopqrstuvwxyz0123456789";
+    private static final String BASE_62 = BASE_36 + "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+    private static final Predicate<String> IS_REFUSED = secret -> Placeholders.areIn("auth.token", secret);
 
     @ParameterizedTest
     @ValueSource(
@@ -68,5 +71,48 @@ class PlaceholdersTest {
                 Stream.generate(() -> new String(random.ints(20, '!', '~' + 1).toArray(), 0, 20));
 
         assertThat(passwords.limit(10_000).filter(IS_REFUSED)).hasSizeLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "k8s-eu1-v2a-prod",
+                "my#cluster#secret#",
+                "myProdClusterSecretKey",
+                "Acme&Co|production|",
+                "driftwood2027v2eu1",
+                "EU1-K8S-V2-PROD-",
+                "us-east-1a/i18n/"
+            })
+    void aVariableCountsBesideWordsWithDigitsOrOddSigns(String words) {
+        assertThat(Stream.of("$Secret", "$Pw", "$myToken", "%Token%", "{token}", "<token>")
+                        .flatMap(variable -> Stream.of(words + variable, words + variable + "#2", variable + "." + words)))
+                .allMatch(IS_REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BASE_62 + "!@#$%^&*", BASE_62 + "!@.-_*$", BASE_36 + "!@#$%^&*(-_=+)"})
+    void hardlyAnyLongPasswordOfAUsualGeneratorLooksLikeOne(String alphabet) {
+        assertThat(drawnFrom(alphabet).filter(IS_REFUSED).count()).isLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0123456789abcdef", BASE_62 + "+/=", BASE_62 + "-"})
+    void noneInHexadecimalOrBase64Does(String alphabet) {
+        assertThat(drawnFrom(alphabet)).noneMatch(IS_REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A generated secret can be just like one with a variable", with = "$Pw")
+    void aVariableCountsBesideTextThatLooksGenerated() {
+        assertThat("P@ssw0rd#$Pw!x9Q").matches(IS_REFUSED);
+    }
+
+    private static Stream<String> drawnFrom(String alphabet) {
+        var random = new Random(1);
+        return Stream.generate(() -> random.ints(32, 0, alphabet.length())
+                        .mapToObj(at -> alphabet.substring(at, at + 1))
+                        .collect(Collectors.joining()))
+                .limit(10_000);
     }
 }
