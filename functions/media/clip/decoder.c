@@ -87,6 +87,10 @@ static void start_decoding(excerpt_decoder *self) {
   decoder->max_pixels = MAX_FRAME_PIXELS;
   decoder->has_b_frames = reordering_depth(excerpt);
   if (self->x264_build > 0) av_opt_set_int(decoder->priv_data, "x264_build", self->x264_build, 0);
+  // After a recovery point the timeline has hidden what is not whole. The decoder would withhold more, if the excerpt ends soon.
+  if (track->codec_id == AV_CODEC_ID_H264 && read_frame_header(track, excerpt->packets[0]).is_predicted) {
+    decoder->flags2 |= AV_CODEC_FLAG2_SHOW_ALL;
+  }
   if (hides_damage(track->codec_id)) decoder->err_recognition = AV_EF_EXPLODE;
   container_check(self->file, avcodec_open2(decoder, NULL, NULL));
 }

@@ -9,7 +9,7 @@
 typedef struct {
   bool is_at_start;    // Reading began with the clip's first packet, and has met nowhere to begin decoding.
   int frames_left;     // Reference frames, until the picture is whole.
-  int64_t whole_from;  // When the first whole picture is shown.
+  int64_t whole_from;  // No frame is shown before this time, and every one from then on.
 } intra_refresh;
 
 static inline intra_refresh intra_refresh_after_seek(bool is_at_start) { return (intra_refresh){is_at_start, 0, INT64_MIN}; }

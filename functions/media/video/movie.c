@@ -16,7 +16,10 @@ typedef struct {
 static coded_track encode_frames(clip *source, stretch part, int max_side) {
   double per_second = (double)clip_frame_count(source) * TICKS_PER_SECOND / (part.end - part.start);
   h264_encoder *encoder = NULL;
-  for (clip_planes frame; clip_next_planes(source, &(framing){.max_side = max_side}, &frame);) {
+  bool is_first = true;
+  for (clip_planes frame; clip_next_planes(source, &(framing){.max_side = max_side}, &frame); is_first = false) {
+    // A clip's first frame stands in for those before it that cannot be shown. A segment's own may be late by the rounding of its start.
+    if (is_first && frame.start > part.start + TICKS_PER_MS) frame.start = part.start;
     int64_t from = FFMAX(frame.start, part.start), to = FFMIN(frame.end, part.end);
     bool is_of_segment_before = part.is_segment && frame.start < part.start && to - from < LONGEST_USUAL_FRAME && to < part.end;
     int64_t length = is_of_segment_before ? 0 : to - from;
@@ -37,7 +40,7 @@ movie movie_of_excerpt(clip *source, sampling part, bool from_keyframe, int max_
   while (last->next != NULL) last = last->next;
   // It begins when its first frame appears, so that this one is not shorter than the others.
   int64_t start = part.at_ms * TICKS_PER_MS, appears = chosen->wanted->at_ticks;
-  if (start - appears <= LONGEST_USUAL_FRAME) start = appears;
+  if (llabs(start - appears) <= LONGEST_USUAL_FRAME && appears < last->end_ms * TICKS_PER_MS) start = appears;
   int64_t end = FFMAX(start + TICKS_PER_MS, FFMIN(start + part.length_ms * TICKS_PER_MS, last->end_ms * TICKS_PER_MS));
   movie result = {.at_ms = chosen->wanted->at_ms, .length_ms = av_rescale(end - start, 1, TICKS_PER_MS)};
 
