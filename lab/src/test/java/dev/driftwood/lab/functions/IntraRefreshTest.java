@@ -12,8 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Pieces of H.264 whose picture is refreshed a strip at a time, around their first whole frame. */
 class IntraRefreshTest extends NumberedClips {
     private void cutPiece(String size, String settings) {
-        bench.ffmpeg(NUMBERED + "-s " + size + " -c:v libx264 -x264-params intra-refresh=1:scenecut=0:b-adapt=0:" + settings
-                + " whole.mp4");
+        bench.ffmpeg(NUMBERED + "-s " + size + " -c:v libx264 -x264-params intra-refresh=1:scenecut=0:b-adapt=0:"
+                + settings + " whole.mp4");
         bench.ffmpeg("-i whole.mp4 -c copy -f segment -segment_times 0.1 -reset_timestamps 1 part%d.mp4");
     }
 
@@ -48,7 +48,8 @@ class IntraRefreshTest extends NumberedClips {
         int firstMs = preview("part1.mp4", "'at_ms': 0").result().path("at_ms").asInt();
         assertThat(firstMs).as("after the first segment").isGreaterThan(2000);
 
-        assertStreams("part1.mp4", whole.subList(whole.indexOf(framesOf("out.png").getFirst()), whole.size()));
+        assertStreams(
+                "part1.mp4", whole.subList(whole.indexOf(framesOf("out.png").getFirst()), whole.size()));
     }
 
     @Test

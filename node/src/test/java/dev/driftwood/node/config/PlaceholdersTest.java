@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.testing.ExpectedToFail;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +86,8 @@ class PlaceholdersTest {
             })
     void aVariableCountsBesideWordsWithDigitsOrOddSigns(String words) {
         assertThat(Stream.of("$Secret", "$Pw", "$myToken", "%Token%", "{token}", "<token>")
-                        .flatMap(variable -> Stream.of(words + variable, words + variable + "#2", variable + "." + words)))
+                        .flatMap(variable ->
+                                Stream.of(words + variable, words + variable + "#2", variable + "." + words)))
                 .allMatch(IS_REFUSED);
     }
 
