@@ -68,7 +68,8 @@ public final class TriggerService implements AutoCloseable {
         upkeep = new OutboxMaintenance(
                 outboxes, id -> catalog.lastKnownWithId(id).isPresent(), catalog::list, Thread::startVirtualThread);
         walks = new WalkDriver(outboxes, catalog::isGoneForGood, Thread::startVirtualThread);
-        starter = new TriggerStarter(catalog, outboxes, cluster.maps());
+        starter = new TriggerStarter(
+                catalog, outboxes, cluster.maps(), cluster.store().listings()::applyCommitted);
         gauges = new BacklogGauges(metrics, InstantSource.system());
         groups.onApplied(_ -> {
             if (expectsEvents) {

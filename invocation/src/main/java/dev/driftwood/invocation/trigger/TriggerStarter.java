@@ -12,6 +12,7 @@ import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -22,11 +23,14 @@ public final class TriggerStarter {
     private final TriggerCatalog catalog;
     private final Outboxes outboxes;
     private final MapCache maps;
+    private final Consumer<String> applyCommitted;
 
-    TriggerStarter(TriggerCatalog catalog, Outboxes outboxes, MapCache maps) {
+    /** @param applyCommitted has the shards apply the committed writes under a prefix */
+    TriggerStarter(TriggerCatalog catalog, Outboxes outboxes, MapCache maps, Consumer<String> applyCommitted) {
         this.catalog = catalog;
         this.outboxes = outboxes;
         this.maps = maps;
+        this.applyCommitted = applyCommitted;
     }
 
     /** If it saves the trigger, it returns once every write that begins on any node is covered. */
@@ -62,6 +66,7 @@ public final class TriggerStarter {
 
     /** @param names only its prefix and its suffixes count */
     public PutResult startJob(String name, EventFilter names, TriggerDefinition definition, Predicate<Trigger> isOwn) {
+        applyCommitted.accept(names.getPrefix());
         Survey<Long> generations = outboxes.survey(
                 maps.current(), OutboxQuery.getDefaultInstance(), (_, report) -> report.getGeneration());
         long next = generations.answers().stream().reduce(0L, Math::max) + 1;

@@ -18,6 +18,7 @@ import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.wire.OutboxReport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,12 +30,26 @@ class TriggerStarterTest {
             throws Exception {
         var groups = new TakesOneChange(isDiskFull ? new NotApplied.NoRoom("full") : new NotApplied("no leader"));
         var triggers = new TriggerCatalog(new Catalog(groups, new SimpleMeterRegistry()));
-        var starter = new TriggerStarter(triggers, new Outboxes(new OneIdleShard()), new MapCache(folder));
+        var starter = new TriggerStarter(triggers, new Outboxes(new OneIdleShard()), new MapCache(folder), _ -> {});
         var draft = Triggers.draft("box/", "{}", "key");
 
         assertThatThrownBy(() -> starter.putTrigger("all", draft.filter(), draft.definition(), true, _ -> true))
                 .isInstanceOf(StoreException.OutcomeUnknown.class);
         assertThat(triggers.list()).extracting(Trigger::name).containsExactly("all");
+    }
+
+    @Test
+    void noJobIsSavedUntilTheCommittedWritesUnderItsPrefixHaveBeenApplied(@TempDir Path folder) throws Exception {
+        var triggers = new TriggerCatalog(new Catalog(new MemoryCatalog(), new SimpleMeterRegistry()));
+        var starter = new TriggerStarter(triggers, new Outboxes(new OneIdleShard()), new MapCache(folder), prefix -> {
+            throw new StoreException.Unavailable("a commit's home is down under " + prefix, null);
+        });
+        var draft = Triggers.draft("box/in/", "{}", "key");
+
+        assertThatThrownBy(() -> starter.startJob("all", draft.filter(), draft.definition(), _ -> true))
+                .isInstanceOf(StoreException.Unavailable.class)
+                .hasMessageEndingWith("box/in/");
+        assertThat(triggers.list()).isEmpty();
     }
 
     private static final class OneIdleShard implements GroupCalls {

@@ -133,6 +133,11 @@ public final class Listings implements PageSource, AutoCloseable {
         return lister.withinBudget(scanner -> ScanPage.read(scanner, maps.get(), request, cursor, deadline), deadline);
     }
 
+    /** For whoever reads shards' own rows. Afterwards they have every write under the prefix that had been committed before. */
+    public void applyCommitted(String prefix) {
+        ScatterScan.meetStagedRows(node.scanner(), maps.get().ranges(), prefix, patience());
+    }
+
     /** Says that a program has looked for this folder, whose key ends with a slash, and has not found it. It never blocks. */
     public void noteMissingFolder(String bucket, String folder) {
         String shape = FolderShape.of(bucket + "/" + folder);

@@ -46,6 +46,15 @@ public final class ScatterScan {
         return ListingCodec.listingOf(request.bucket(), run(scanner, shards, ListingCodec.scanFor(request), deadline));
     }
 
+    /** Lists nothing. The scanner meets every row that is staged under the prefix, which begins with its bucket. */
+    public static void meetStagedRows(ShardScanner scanner, List<HashRange> shards, String prefix, Deadline deadline) {
+        var _ = run(
+                scanner,
+                shards,
+                Scan.newBuilder().setPrefix(prefix).setOnlyStaged(true).build(),
+                deadline);
+    }
+
     static Scanned run(ShardScanner scanner, List<HashRange> shards, Scan request, Deadline deadline) {
         return new ScatterScan(scanner, request).gather(shards, deadline);
     }

@@ -27,7 +27,8 @@ import java.util.function.BiPredicate;
  *       split, each half goes on from the same cursor with its own names.
  *   <li><b>No clock says what was there before.</b> A shard has a generation, which only rises, and each version records it. A job is
  *       given one above every shard's, and is saved only after all have been raised to that. So whatever existed before is of an
- *       earlier generation, and nothing that the job creates is.
+ *       earlier generation, and nothing that the job creates is. A commit's writes exist once it is decided, but get their generation as
+ *       they are applied, so those that have been committed are applied first.
  *   <li><b>A trigger's walk leaves no gap.</b> The command that begins it raises the generation, and from then on the shard queues the
  *       trigger's changes even if their writer has not heard of it. Writers name a new trigger only once every shard has begun. So a
  *       version is either walked or queued by its write.

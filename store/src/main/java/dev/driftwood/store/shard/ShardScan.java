@@ -82,7 +82,7 @@ final class ShardScan {
         ByteString end = request.getBefore().isEmpty()
                 ? rollUp.end()
                 : Collections.min(List.of(rollUp.end(), request.getBefore()), ORDER);
-        for (ByteString from = start; ORDER.compare(from, end) < 0; ) {
+        for (ByteString from = request.getOnlyStaged() ? end : start; ORDER.compare(from, end) < 0; ) {
             from = scanToNextRollUp(from, end);
         }
         ByteString reached = reply.getMore() && reply.getEntriesCount() > 0

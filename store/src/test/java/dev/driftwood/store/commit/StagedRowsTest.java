@@ -7,6 +7,7 @@ import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.listing.ScatterScan;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -48,6 +49,23 @@ class StagedRowsTest extends CommitScenario {
         assertThat(read(HIGH)).contains("new");
         assertThat(keys(10)).containsExactly(HIGH.key());
         assertThat(read(LOW)).isEmpty();
+    }
+
+    @Test
+    void meetingTheStagedRowsAppliesEveryCommittedOneAndWaitsForNoOther() {
+        IntStream.range(0, 50).forEach(i -> write(name("a" + i), putting("old")));
+        IntStream.range(0, 300).forEach(i -> committed(blind(name("z".repeat(200) + i), putting("new"))));
+        staged(blind(name("open"), putting("open")));
+
+        ScatterScan.meetStagedRows(
+                (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each), deadline),
+                shards.ranges(),
+                "box/",
+                deadline());
+
+        assertThat(shards.stagedKeys()).isOne();
+        assertThat(elapsed()).isZero();
+        assertThat(keys(1000)).hasSize(350);
     }
 
     @Test
