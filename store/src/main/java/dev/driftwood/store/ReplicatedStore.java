@@ -133,13 +133,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         shards = new ShardClient(groups, maps, bucketIds);
         upkeep = new StoreMaintenance(
                 new StoreMaintenance.Node(
-                        transport.self(),
-                        settings,
-                        shards,
-                        shelf,
-                        deletionFence,
-                        transport.lag()::isStarved,
-                        liveness::silentRanges),
+                        transport.self(), settings, shards, shelf, deletionFence, transport.lag()::isStarved),
                 bucketIds,
                 new LostBuckets(this, catalog, MonotonicClock.SYSTEM)::recover,
                 transport,

@@ -4,8 +4,6 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.map.HashRange;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import java.time.Duration;
@@ -46,14 +44,6 @@ public final class PeerSuspicion {
     /** Whether the voters that are not suspects are no majority. */
     public boolean lacksMajority(Collection<NodeId> voters) {
         return 2 * voters.stream().filter(this::isSuspect).count() >= voters.size();
-    }
-
-    /** The hashes of the shards that seem to have no majority. */
-    public List<HashRange> silentRanges() {
-        ClusterMap map = maps.current();
-        return map.ranges().stream()
-                .filter(range -> lacksMajority(map.holders(map.shardFor(new KeyHash(range.first())))))
-                .toList();
     }
 
     /** Whether the node is alive, but so far behind that work should go elsewhere if it can. */

@@ -3,6 +3,8 @@ package dev.driftwood.store.shard;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.ExpiredReceipts;
 import dev.driftwood.store.wire.FormerRounds;
 import dev.driftwood.store.wire.HomeRange;
@@ -10,17 +12,43 @@ import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Receipt;
 import dev.driftwood.store.wire.Tick;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.StreamSupport;
 
 /**
  * Ends the lives of {@link Receipts}, so that a revived home either finds all of its own or is told that some are gone.
  *
- * <p>Those of a silent home are kept. It begins no rounds meanwhile, so they take no more room than they did.
+ * <p>Those of a home that has not just answered are kept. If it is down it begins no rounds meanwhile, so they take no more room than they did.
  */
 final class ReceiptExpiry {
     private static final long RENEWAL_MILLIS = Duration.ofDays(1).toMillis();
 
     private ReceiptExpiry() {}
+
+    static List<KeyHash> homesDueBy(
+            TableView table, ByteString from, long clock, Function<KeyHash, HashRange> shardAround) {
+        var homes = new HashMap<HashRange, KeyHash>();
+        Optional<ByteString> receipt = firstFrom(table, from);
+        while (receipt.isPresent() && RowKeys.expiryOfReceipt(receipt.get()) <= clock) {
+            long expiry = RowKeys.expiryOfReceipt(receipt.get());
+            var home = new KeyHash(RowKeys.homeOfReceipt(receipt.get()));
+            HashRange shard = shardAround.apply(home);
+            homes.putIfAbsent(shard, home);
+            // Serials never reach that number, so this is just past the shard's receipts in the batch.
+            receipt = firstFrom(table, RowKeys.receipt(expiry, shard.last(), Long.MAX_VALUE, 0));
+        }
+        return List.copyOf(homes.values());
+    }
+
+    private static Optional<ByteString> firstFrom(TableView table, ByteString from) {
+        return StreamSupport.stream(
+                        ShardView.rowsFrom(table, RowKeys.RECEIPTS, from).spliterator(), false)
+                .findFirst()
+                .map(TableView.Entry::key);
+    }
 
     /** For a receipt whose row has just been deleted. */
     static void renewOrNote(Table table, TableView.Entry row, Tick tick, long now) {

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The questions that one consistent state of a shard can answer. Every answer has a bounded size. */
@@ -62,6 +63,11 @@ public final class ShardView {
 
     public ShardState state() {
         return RowDecoder.state(table);
+    }
+
+    /** One for each of the shards that have any. */
+    public List<KeyHash> homesOfReceiptsDueBy(long clock, Function<KeyHash, HashRange> shardAround) {
+        return ReceiptExpiry.homesDueBy(table, state().getReceiptsForgottenThrough(), clock, shardAround);
     }
 
     public Located locate(Locate request) {

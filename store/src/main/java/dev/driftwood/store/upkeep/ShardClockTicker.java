@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.peer.ShardClient;
@@ -13,6 +14,7 @@ import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,14 +30,16 @@ final class ShardClockTicker implements PeriodicTask.Round {
 
     private final StoreMaintenance.Node node;
     private final ShardClient shards;
+    private final HomeLiveness homes;
     private final ShardId shard;
     private final Duration period;
     private long reading = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
-    ShardClockTicker(StoreMaintenance.Node node, ShardId shard) {
+    ShardClockTicker(StoreMaintenance.Node node, HomeLiveness homes, ShardId shard) {
         this.node = node;
         this.shards = node.shards();
+        this.homes = homes;
         this.shard = shard;
         this.period = periodFor(node.settings());
     }
@@ -82,8 +86,11 @@ final class ShardClockTicker implements PeriodicTask.Round {
                 .setKeepReplacedMillis(
                         node.settings().keepReplaced().plus(period).toMillis())
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
-        node.silentRanges()
-                .get()
+        List<KeyHash> due = shards.readHere(
+                        shard,
+                        (view, _) -> view.homesOfReceiptsDueBy(reading + elapsed.toMillis(), shards::rangeAround))
+                .orElse(List.of());
+        homes.unheardAfterAsking(due)
                 .forEach(range ->
                         tick.addSilentHomesBuilder().setFirst(range.first()).setLast(range.last()));
         Command command = Command.newBuilder().setTick(tick).build();

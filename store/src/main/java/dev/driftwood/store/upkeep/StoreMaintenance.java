@@ -1,11 +1,11 @@
 package dev.driftwood.store.upkeep;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.FileHoldings;
 import dev.driftwood.replication.Replica;
-import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.file.BlobStore;
@@ -32,7 +32,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +54,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     private final FileRebuilder fetcher;
     private final RepairWorkers workers;
     private final DrainCheck drain;
+    private final HomeLiveness homes;
     private final Counter damaged;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<PeriodicTask> nodeChores;
@@ -67,8 +67,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
             ShardClient shards,
             BlobStore shelf,
             DeletionFence custody,
-            BooleanSupplier isStarved,
-            Supplier<List<HashRange>> silentRanges) {}
+            BooleanSupplier isStarved) {}
 
     private record Crew(ReplicaFileRepair restock, PeriodicTask restocking, PeriodicTask clock, AtomicLong seenIndex) {
         void wakeIfNeeded(long appliedIndex, boolean roomMatters) {
@@ -96,6 +95,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         this.fetcher = new FileRebuilder(node, puller, meters);
         this.workers = new RepairWorkers(node.settings().memoryBytes());
         this.drain = new DrainCheck(node, offers);
+        this.homes = new HomeLiveness(node.shards(), MonotonicClock.SYSTEM);
         this.damaged = StoreCounter.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -203,7 +203,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         Crew crew = new Crew(
                 restock,
                 new PeriodicTask("restock-" + shard, RESTING_INTERVAL, unlessStarved(restock)),
-                new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, shard)),
+                new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, homes, shard)),
                 new AtomicLong(-1));
         crew.restocking().start();
         crew.clock().start();
