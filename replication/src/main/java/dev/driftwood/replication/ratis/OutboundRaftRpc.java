@@ -192,6 +192,9 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         if (reply.getServerReply().getSuccess() && !own.awaitWitnessed(Optional.of(ownVote), Duration.ZERO, deadline)) {
             throw new Undelivered("this replica's vote for itself does not count yet");
         }
+        if (reply.getServerReply().getSuccess() && !own.makeRoomToLead()) {
+            throw new Undelivered("the room for this replica's first entry has been taken");
+        }
         return reply;
     }
 

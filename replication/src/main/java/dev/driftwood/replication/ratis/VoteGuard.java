@@ -30,6 +30,7 @@ public final class VoteGuard {
 
     private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
     private static final Duration LONGEST_FLUSH_POLL = Duration.ofMillis(20);
+    private static final Duration TURN_OF_VOTERS_WITH_ROOM = RatisSettings.LONGEST_ELECTION_TIMEOUT.multipliedBy(2);
 
     private final ReplicaHost host;
     private final RaftServer.Division division;
@@ -42,6 +43,9 @@ public final class VoteGuard {
 
     /** Where its log ended when a candidate last had a shorter one. */
     private volatile LogPosition aheadAt = LogPosition.NONE;
+
+    /** It begins when this replica first wants to stand since it last led or followed. */
+    private volatile Optional<Deadline> turnOfOthers = Optional.empty();
 
     VoteGuard(
             ReplicaHost host,
@@ -78,10 +82,18 @@ public final class VoteGuard {
         }
     }
 
-    /** Whether it could write a leader's first entry. It takes the last of the room only if the others cannot win without it. */
+    /** Whether it could write a leader's first entry. It counts on the last of the room only if no other seems able to win. */
     boolean hasRoomToLead() {
+        Deadline othersTurn = turnOfOthers.orElseGet(() -> Deadline.after(TURN_OF_VOTERS_WITH_ROOM));
+        turnOfOthers = Optional.of(othersTurn);
         return host.reserve().hasRoomToLead()
-                || (aheadAt.equals(end()) && host.reserve().drawFor(0));
+                || ((aheadAt.equals(end()) || othersTurn.hasPassed())
+                        && host.reserve().hasBallastToDraw());
+    }
+
+    /** Makes that room once it has a vote, so that elections which cannot be won use up none. */
+    boolean makeRoomToLead() {
+        return host.reserve().drawFor(0);
     }
 
     /** Whether it is empty, though its group {@linkplain GroupPlacement#hasHistory is not}. */
@@ -182,6 +194,7 @@ public final class VoteGuard {
             }
             // A late copy of an earlier append takes nothing back.
             acknowledged = acknowledged.orLater(new LogPosition(term, index));
+            turnOfOthers = Optional.empty();
             promise.setAcknowledged(index);
             if (entry != null) {
                 promise.setHeldTerm(entry.getTerm()).setHeldIndex(index);

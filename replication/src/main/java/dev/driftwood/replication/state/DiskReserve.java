@@ -153,6 +153,11 @@ public final class DiskReserve {
         return usableBytes() >= CRUMB_BYTES / 2;
     }
 
+    /** Whether {@link #drawFor} has enough left for a small write. */
+    public boolean hasBallastToDraw() {
+        return Math.max(ballast.bytes(), lastBallast.bytes()) >= SLACK_OF_A_WRITE_BYTES;
+    }
+
     /** Makes room for a write that a group needs before it can serve reads. Returns whether there is enough. Make the write at once. */
     public boolean drawFor(long bytes) {
         long needed = bytes + SLACK_OF_A_WRITE_BYTES;
