@@ -90,6 +90,19 @@ class RevivalTest {
         }
     }
 
+    /** It gossips with the other two, which are down. */
+    @Test
+    void aBannedDiskAsksThoseThatAreNotItsNeighboursToo() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node banned = banAllButTheFirst(cluster).getFirst();
+            cluster.node(3).stop();
+
+            banned.start(transport -> transport.refuseCallsFrom(cluster.node(0).id()::equals));
+
+            await().atMost(TestCluster.PATIENCE).until(banned::hasRetired);
+        }
+    }
+
     @Test
     @ExpectedToFail(issue = "Two banned disks serve old data while they reach nobody else", with = "what they serve")
     void bannedDisksThatReachOnlyEachOtherServeNothingOld() throws Exception {

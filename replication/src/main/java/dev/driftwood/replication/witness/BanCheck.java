@@ -12,17 +12,19 @@ import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Holds back a member that has just started or been paused, until it has asked whether a revival has banned it meanwhile. Thread-safe.
  *
- * <p>Its witnesses' quorum cannot tell it that, since banned members may be a quorum for each other. So it waits for all of its
- * neighbours, but only briefly: a majority has to serve while the others are down.
+ * <p>Its witnesses' quorum cannot tell it that, since banned members may be a quorum for each other. So it waits for all whom
+ * it asks, but only briefly: a majority has to serve while the others are down.
  */
 public final class BanCheck implements AutoCloseable {
     /** The only call that a banned member may make. */
@@ -34,6 +36,9 @@ public final class BanCheck implements AutoCloseable {
 
     private static final Duration INTERVAL = LONGEST_UNNOTICED_PAUSE.dividedBy(4);
     private static final Duration TIMEOUT = LONGEST_UNNOTICED_PAUSE.dividedBy(2);
+
+    /** Any one member may be the only one that knows. But every node of a large cluster cannot dial every other as they start. */
+    private static final int MAX_ASKED = 16;
 
     private final MonotonicClock clock;
     private final Consumer<Deadline> inquiry;
@@ -49,11 +54,14 @@ public final class BanCheck implements AutoCloseable {
 
     static BanCheck of(Identity identity, Transport transport, MapCache maps, MonotonicClock clock) {
         return new BanCheck(clock, deadline -> {
-            List<Address> neighbours = maps.current().neighboursOf(identity.id()).stream()
+            ClusterMap map = maps.current();
+            List<Address> asked = Stream.concat(map.neighboursOf(identity.id()).stream(), map.members().stream())
+                    .filter(member -> !member.id().equals(identity.id()))
                     .map(Member::address)
                     .distinct()
+                    .limit(MAX_ASKED)
                     .toList();
-            if (ParallelPeerQuery.<Address, Boolean>of(neighbours, neighbour -> ask(transport, neighbour, deadline))
+            if (ParallelPeerQuery.<Address, Boolean>of(asked, peer -> ask(transport, peer, deadline))
                     .await(answers -> answers.containsValue(true), deadline)
                     .containsValue(true)) {
                 identity.retire("a revival has given it up for good");
@@ -61,16 +69,16 @@ public final class BanCheck implements AutoCloseable {
         });
     }
 
-    private static boolean ask(Transport transport, Address neighbour, Deadline deadline) throws CallFailed {
+    private static boolean ask(Transport transport, Address peer, Deadline deadline) throws CallFailed {
         try {
             return transport
-                    .call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline)
+                    .call(peer, IS_BANNED, Empty.getDefaultInstance(), deadline)
                     .getValue();
         } catch (CallFailed _) {
-            // The neighbour may have closed the connection during the pause.
+            // The peer may have closed the connection during the pause.
             var _ = deadline.pause(Transport.REDIAL_PAUSE);
             return transport
-                    .call(neighbour, IS_BANNED, Empty.getDefaultInstance(), deadline)
+                    .call(peer, IS_BANNED, Empty.getDefaultInstance(), deadline)
                     .getValue();
         }
     }
