@@ -151,7 +151,8 @@ final class BackupRun {
                             .download(
                                     "/v1/backup/modules/" + entry.module(),
                                     0,
-                                    hash -> Backups.fileIn(name, "module-" + hash))
+                                    hash -> Backups.fileIn(name, "module-" + hash),
+                                    () -> {})
                             .orElseThrow());
             return entry;
         } catch (Downloads.Unreadable _) {
@@ -215,7 +216,11 @@ final class BackupRun {
             return new Outcome(
                     version,
                     downloads
-                            .download(target, version.size(), _ -> listed.contentName())
+                            .download(
+                                    target,
+                                    version.size(),
+                                    _ -> listed.contentName(),
+                                    () -> nodes.versionsOf(listed.bucket(), version.key()))
                             .map(file -> new SavedVersion(listed.bucket(), version, List.of(file))));
         } catch (Downloads.Unreadable _) {
             return new Outcome(version, Optional.empty(), true);

@@ -38,12 +38,16 @@ final class Downloads {
         this.storage = storage;
     }
 
-    /** Nothing if the version is no longer kept. */
-    Optional<SavedFile> download(String target, long bytes, UnaryOperator<String> nameForHash)
+    /**
+     * Nothing if the version is no longer kept.
+     *
+     * @param awaitShard waits until the shard answers, if these bytes depend on one, or ends the run
+     */
+    Optional<SavedFile> download(String target, long bytes, UnaryOperator<String> nameForHash, Runnable awaitShard)
             throws IOException, Unreadable {
         Path draft = storage.newDraft();
         try {
-            Response response = read(node -> fetch(Nodes.forBytes(node, bytes), target, draft));
+            Response response = read(node -> fetch(Nodes.forBytes(node, bytes), target, draft), awaitShard);
             if (Nodes.hasError(response, "no_such_version")) {
                 return Optional.empty();
             }
@@ -84,20 +88,27 @@ final class Downloads {
         }
     }
 
-    private Response read(Function<NodeClient, Response> request) throws Unreadable {
-        Optional<Response> response = tryToRead(request, PATIENCE_AFTER_A_LOSS);
-        if (response.map(Downloads::isBusy).orElse(!hasMetALoss)) {
+    private Response read(Function<NodeClient, Response> request, Runnable awaitShard) throws Unreadable {
+        Optional<Response> response = readUnlessFailingFor(PATIENCE_AFTER_A_LOSS, request);
+        if (response.isEmpty() && !hasMetALoss) {
             response = tryToRead(request, Nodes.PATIENCE);
         }
         if (response.isEmpty()) {
-            // A cluster that is down has lost nothing. This waits for it, or ends the run.
+            // What is down has lost nothing.
             var _ = readCatalog();
-            response = tryToRead(request, Duration.ZERO).filter(reply -> !isBusy(reply));
+            awaitShard.run();
+            response = readUnlessFailingFor(Duration.ZERO, request);
         }
         if (response.isEmpty()) {
             hasMetALoss = true;
         }
         return response.orElseThrow(Unreadable::new);
+    }
+
+    /** A cluster that is busy always gets the whole patience. */
+    private Optional<Response> readUnlessFailingFor(Duration patience, Function<NodeClient, Response> request) {
+        Optional<Response> response = tryToRead(request, patience);
+        return response.filter(Downloads::isBusy).isPresent() ? tryToRead(request, Nodes.PATIENCE) : response;
     }
 
     private Optional<Response> tryToRead(Function<NodeClient, Response> request, Duration patience) {

@@ -39,6 +39,10 @@ class BackupRunTest implements MonotonicClock {
     /** Statuses, by the last part of a request's path. */
     private volatile Map<String, Integer> failures = Map.of();
 
+    /** Of the bucket's shard, from when the bucket has been listed. */
+    private volatile Duration outage = Duration.ZERO;
+
+    private volatile long downUntilNanos;
     private volatile boolean isListed;
     private HttpServer node;
     private Backups backups;
@@ -65,6 +69,19 @@ class BackupRunTest implements MonotonicClock {
         assertThat(contentOf(name)).containsExactly("a", "c");
         assertThat(manifestOf(name).unreadable()).containsExactly("the code of tool", "the version 7 of \"box/b\"");
         assertThat(manifestOf(name).catalog()).anyMatch(Backups.CatalogEntry::lacksItsModule);
+    }
+
+    /** The module is lost first. The catalog can be read throughout. */
+    @Test
+    void aShardThatIsDownForAMinuteAfterALossCostsNoSoundObject() throws IOException {
+        keys = List.of("b");
+        failures = Map.of("hash", 500);
+        outage = Duration.ofMinutes(1);
+
+        String name = begin().run().backup();
+
+        assertThat(contentOf(name)).containsExactly("b");
+        assertThat(manifestOf(name).unreadable()).containsExactly("the code of tool");
     }
 
     @Test
@@ -158,10 +175,12 @@ class BackupRunTest implements MonotonicClock {
                                 .toList()));
             default -> last;
         };
-        if (last.equals("box")) {
+        boolean isDown = nanos() < downUntilNanos && !last.equals("catalog");
+        if (last.equals("box") && !isListed) {
             isListed = true;
+            downUntilNanos = nanos() + outage.toNanos();
         }
-        int status = failures.getOrDefault(last, 200);
+        int status = isDown ? 503 : failures.getOrDefault(last, 200);
         try (exchange) {
             exchange.getResponseHeaders().add("Connection", "close");
             exchange.sendResponseHeaders(
