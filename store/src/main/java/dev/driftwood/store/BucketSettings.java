@@ -13,6 +13,7 @@ import dev.driftwood.store.wire.ShardsLeft;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -73,12 +74,17 @@ public record BucketSettings(Catalog catalog) {
         return exists;
     }
 
-    /** Like {@link #set}, but it returns only once every shard refuses the writes that were sent under the old value. */
+    /**
+     * Like {@link #set}, but it returns only once every shard refuses the writes that were sent under the old value.
+     *
+     * @param behindIt see {@link ShardClient#tryToFence}
+     */
     boolean setAndFence(
             String bucket,
             String name,
             UnaryOperator<Optional<ByteString>> change,
             ShardClient shards,
+            Consumer<HashRange> behindIt,
             Deadline deadline) {
         Optional<CatalogSection.Entry<BucketRecord>> entry = catalog.change(
                 deadline,
@@ -95,13 +101,13 @@ public record BucketSettings(Catalog catalog) {
                 throw new StoreException.OutcomeUnknown(NOT_FENCED, failure);
             }
         }
-        entry.ifPresent(saved -> fence(saved, shards, deadline));
+        entry.ifPresent(saved -> fence(saved, shards, behindIt, deadline));
         return true;
     }
 
-    private void fence(CatalogSection.Entry<BucketRecord> entry, ShardClient shards, Deadline deadline) {
+    private void fence(CatalogSection.Entry<BucketRecord> entry, ShardClient shards, Consumer<HashRange> behindIt, Deadline deadline) {
         List<HashRange> missed = shards.tryToFence(
-                unfencedIn(entry).orElseGet(shards::ranges), BucketEntries.BUCKETS.revisionOf(entry), deadline);
+                unfencedIn(entry).orElseGet(shards::ranges), BucketEntries.BUCKETS.revisionOf(entry), behindIt, deadline);
         if (missed.isEmpty()) {
             return;
         }

@@ -2,10 +2,13 @@ package dev.driftwood.store;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.listing.ScatterScan;
+import dev.driftwood.store.listing.ShardScanner;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -60,7 +63,15 @@ public final class BucketVersioning {
     }
 
     private boolean change(String bucket, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
-        return new BucketSettings(catalog).setAndFence(bucket, SETTING, change, shards, deadline);
+        return new BucketSettings(catalog)
+                .setAndFence(bucket, SETTING, change, shards, range -> awaitStagedRows(bucket, range, deadline), deadline);
+    }
+
+    /** A fence stops no row that is staged already, and such a row is applied as the old setting had it. */
+    private void awaitStagedRows(String bucket, HashRange range, Deadline deadline) {
+        ShardScanner asAWriter =
+                (hash, scan, until) -> rows.scanAsWriter(scan, each -> shards.scan(hash, each, until), until);
+        ScatterScan.meetStagedRows(asAWriter, List.of(range), bucket + "/", deadline);
     }
 
     private static Optional<ByteString> encode(Versioning state) {

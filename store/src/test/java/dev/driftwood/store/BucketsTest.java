@@ -135,6 +135,23 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
+    void aRoundThatWasStagedBeforeVersioningDestroysNothingAfterIt() {
+        rig.log.split();
+        ByteString old = ByteString.copyFromUtf8("old");
+        assertThat(a.store().write(new Mutation.Put(PHOTO, old, Metadata.NONE, Condition.ALWAYS), deadline()))
+                .isInstanceOf(WriteResult.Written.class);
+        Round before = stageThePhoto();
+
+        assertThat(a.store().versioning().set(BUCKET, true, deadline())).isTrue();
+
+        assertThat(rig.homes.commit(before) || rig.homes.commit(stageThePhoto())).isTrue();
+        assertThat(a.read(PHOTO)).isEqualTo(TEXT.toByteArray());
+        assertThat(a.store().versioning().before(PHOTO, Long.MAX_VALUE, 10, deadline()))
+                .extracting(version -> version.size())
+                .containsExactly((long) TEXT.size(), (long) old.size());
+    }
+
+    @Test
     void aBucketIsNotDeletedUnderACommittedRow() {
         Round round = stageThePhoto();
         outsider.groups().intercept((_, machine, isProposal) -> {

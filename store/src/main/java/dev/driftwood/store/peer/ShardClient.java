@@ -58,6 +58,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
@@ -129,13 +130,18 @@ public final class ShardClient {
 
     /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */
     public void fence(SegmentRevision least, Deadline deadline) {
-        if (!tryToFence(ranges(), least, deadline).isEmpty()) {
+        if (!tryToFence(ranges(), least, _ -> {}, deadline).isEmpty()) {
             throw new StoreException.Unavailable("some shards did not set a fence in time", null);
         }
     }
 
-    /** The same for some shards. Returns those that did not confirm it in time. */
-    public List<HashRange> tryToFence(List<HashRange> shards, SegmentRevision least, Deadline deadline) {
+    /**
+     * The same for some shards. Returns those that did not confirm it in time.
+     *
+     * @param behindIt is given each range once that is fenced. The range counts as missed if that finds the store unavailable
+     */
+    public List<HashRange> tryToFence(
+            List<HashRange> shards, SegmentRevision least, Consumer<HashRange> behindIt, Deadline deadline) {
         Queue<HashRange> missed = new ConcurrentLinkedQueue<>();
         Concurrently.forEach(shards, FENCES_AT_ONCE, range -> {
             try {
@@ -143,6 +149,7 @@ public final class ShardClient {
                 for (Optional<HashRange> left = Optional.of(range); left.isPresent(); ) {
                     left = range.above(fence(new KeyHash(left.get().first()), least, deadline));
                 }
+                behindIt.accept(range);
             } catch (StoreException.Unavailable _) {
                 missed.add(range);
             }

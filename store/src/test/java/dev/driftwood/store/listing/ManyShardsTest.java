@@ -106,7 +106,8 @@ class ManyShardsTest extends ListingScenario {
         shards.down.add(new ShardId(2));
 
         assertThat(callsFor(() -> store.versioning().set(BUCKET, true, deadline())))
-                .isOne();
+                .as("a fence and a look for staged rows, both in the shard that was missed")
+                .isEqualTo(2);
     }
 
     private void failToDeleteWhileDown(GroupId shard) {
