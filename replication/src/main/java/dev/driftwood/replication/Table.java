@@ -10,6 +10,12 @@ public interface Table extends TableView {
     void delete(ByteString key);
 
     /**
+     * For a row that a command refers to, and does not read. A leader that tries the command out refuses it if the row is damaged.
+     * Once the command is in the log this does nothing, so it stops no replica.
+     */
+    default void relyOn(ByteString key) {}
+
+    /**
      * Whether the entry that is being applied holds as much memory as an entry may. Every replica gets the same answer. A
      * command whose work can be large asks between its steps. It then stops, and tells its sender to propose the rest.
      */

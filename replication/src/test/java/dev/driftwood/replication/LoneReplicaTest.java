@@ -230,6 +230,24 @@ class LoneReplicaTest {
     }
 
     @Test
+    void soIsOneThatOnlyReliesOnIt() throws Exception {
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        var eraser = new Eraser(new MachineId(10));
+        node.groups().register(eraser);
+
+        assertThatThrownBy(() -> node.groups()
+                        .propose(
+                                TestCluster.SHARD,
+                                eraser.id(),
+                                Eraser.RELY_ON_FIRST,
+                                Deadline.after(TestCluster.PATIENCE)))
+                .isInstanceOf(NotApplied.class)
+                .hasMessageContaining("that is damaged");
+    }
+
+    @Test
     void aRevivalGivesUpOnlyTheSavedCommandThatNowMeetsDamage() throws Exception {
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
@@ -266,11 +284,15 @@ class LoneReplicaTest {
     /** Deletes every item, as the store deletes the extents of a replaced version. */
     private record Eraser(MachineId id) implements ReplicatedMachine {
         static final ByteString READ_FIRST = ByteString.copyFromUtf8(Lists.COPY_OF_THE_FIRST);
+        static final ByteString RELY_ON_FIRST = ByteString.copyFromUtf8("rely");
 
         @Override
         public ByteString apply(ByteString command, Table state, ApplyContext context) {
             Table items = state.of(Lists.ID);
             var _ = items.get(command);
+            if (command.equals(RELY_ON_FIRST)) {
+                items.relyOn(READ_FIRST);
+            }
             items.scanPrefix(ByteString.copyFromUtf8("item/")).forEach(item -> items.delete(item.key()));
             return command;
         }

@@ -15,6 +15,7 @@ public final class MemoryTable implements Table {
             new ConcurrentSkipListMap<>(ByteString.unsignedLexicographicalComparator());
     private final Map<MachineId, MemoryTable> others = new HashMap<>();
 
+    private Optional<ByteString> lastReliedOn = Optional.empty();
     private boolean isEntryFull;
     private FormatVersion commandFormat = FormatVersion.current();
 
@@ -44,6 +45,15 @@ public final class MemoryTable implements Table {
         copy.entries.putAll(entries);
         others.forEach((machine, table) -> copy.others.put(machine, table.copy()));
         return copy;
+    }
+
+    @Override
+    public void relyOn(ByteString key) {
+        lastReliedOn = Optional.of(key);
+    }
+
+    public Optional<ByteString> lastReliedOn() {
+        return lastReliedOn;
     }
 
     public int size() {

@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -50,8 +53,25 @@ final class PendingWrites implements AutoCloseable {
     private long heldBytes;
     private long droppedBlobBytes;
 
+    /** The rows that a trial has found readable. Only a trial has it. */
+    private @Nullable Set<ByteString> checked;
+
     PendingWrites(RocksDB db) {
         this.db = db;
+    }
+
+    /** For commands that are tried out, and then thrown away. */
+    static PendingWrites onTrial(RocksDB db) {
+        var pending = new PendingWrites(db);
+        pending.checked = new HashSet<>();
+        return pending;
+    }
+
+    /** It counts no memory, so that the trial is full where the entry will be. */
+    void checkOnTrial(byte[] key) throws RocksDBException {
+        if (checked != null && !knows(key) && checked.add(unsafeWrap(key))) {
+            var _ = db.get(key);
+        }
     }
 
     boolean isFull() {

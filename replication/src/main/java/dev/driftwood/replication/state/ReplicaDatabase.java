@@ -229,7 +229,7 @@ public final class ReplicaDatabase implements AutoCloseable {
                 start.context.roster());
         int place = 0;
         handle.acquire();
-        try (var pending = new PendingWrites(db)) {
+        try (var pending = PendingWrites.onTrial(db)) {
             for (; place < commands.size() && !pending.isFull(); place++) {
                 Command command = commands.get(place);
                 if (command.getMachine() != SplitState.SPLIT_STEP

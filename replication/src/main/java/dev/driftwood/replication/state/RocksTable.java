@@ -82,6 +82,15 @@ final class RocksTable implements Table, AutoCloseable {
     }
 
     @Override
+    public void relyOn(ByteString key) {
+        try {
+            Objects.requireNonNull(pending, "a query has no trial").checkOnTrial(stored(key));
+        } catch (RocksDBException e) {
+            throw DamagedReplicaException.shownBy(e, "cannot read a key");
+        }
+    }
+
+    @Override
     public Optional<Entry> floor(ByteString key) {
         try (var cursor = new Cursor(stored(ByteString.EMPTY), endOfMachine())) {
             cursor.iterator.seekForPrev(stored(key));

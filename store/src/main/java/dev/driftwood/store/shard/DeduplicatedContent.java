@@ -23,6 +23,8 @@ final class DeduplicatedContent {
         // The bytes that are kept may have rotted.
         if (sharers == 0 || (!shared.getBytes().isEmpty() && !table.isCommandFromV40OrEarlier())) {
             table.put(RowKeys.sharedBytes(shared.getSha256()), shared.getBytes());
+        } else {
+            table.relyOn(RowKeys.sharedBytes(shared.getSha256()));
         }
         table.put(RowKeys.sharers(shared.getSha256()), RowKeys.number(sharers + 1));
         return shared.toBuilder().clearBytes().build();

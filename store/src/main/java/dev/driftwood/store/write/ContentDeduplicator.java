@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.HashAlgorithm;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Content;
@@ -24,17 +25,24 @@ final class ContentDeduplicator {
     /** Smaller content is about the size of the command that carries it. */
     private static final int LEAST_BYTES = 1024;
 
+    /** However often content is put, its bytes go again after so long, and replace those that may have rotted. */
     private static final Duration MEMORY = Duration.ofSeconds(30);
+
     private static final int MAX_REMEMBERED = 4096;
 
-    private final Cache<Sent, Boolean> sent = Caffeine.newBuilder()
-            .maximumSize(MAX_REMEMBERED)
-            .expireAfterAccess(MEMORY)
-            .executor(Runnable::run)
-            .build();
+    private final Cache<Sent, Boolean> sent;
 
     /** @param shard the one that was asked to keep it, or nothing for the first put */
     private record Sent(String etag, Optional<ShardId> shard) {}
+
+    ContentDeduplicator(MonotonicClock clock) {
+        sent = Caffeine.newBuilder()
+                .maximumSize(MAX_REMEMBERED)
+                .expireAfterWrite(MEMORY)
+                .ticker(clock::nanos)
+                .executor(Runnable::run)
+                .build();
+    }
 
     void abbreviate(ShardId shard, Content.Builder put) {
         ByteString bytes = put.getInline();

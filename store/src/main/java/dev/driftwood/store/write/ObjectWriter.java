@@ -6,6 +6,7 @@ import static dev.driftwood.store.shard.ObjectMachine.MAX_OBJECT_BYTES;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.commit.StagedRowResolver;
@@ -53,7 +54,7 @@ public final class ObjectWriter {
     private final Budget memoryForTheLog;
 
     private final UploadTicketIssuer tickets;
-    private final ContentDeduplicator deduplicator = new ContentDeduplicator();
+    private final ContentDeduplicator deduplicator = new ContentDeduplicator(MonotonicClock.SYSTEM);
     private final BucketGate buckets;
     private final VerifiedWallClock wallClock;
     private final StagedRowResolver rows;

@@ -41,6 +41,16 @@ class LostContentTest {
         assertThat(afterRotAndAnotherPut()).isEqualTo(ROT);
     }
 
+    @Test
+    void aPutThatOnlyNamesSharedBytesHasThemChecked() {
+        Shared hash = DeduplicatedContent.retain(table, SHARED);
+        assertThat(table.lastReliedOn()).isEmpty();
+
+        var _ = DeduplicatedContent.retain(table, hash);
+
+        assertThat(table.lastReliedOn()).contains(RowKeys.sharedBytes(SHARED.getSha256()));
+    }
+
     private ByteString afterRotAndAnotherPut() {
         var _ = DeduplicatedContent.retain(table, SHARED);
         table.put(RowKeys.sharedBytes(SHARED.getSha256()), ROT);
