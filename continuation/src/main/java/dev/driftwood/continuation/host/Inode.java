@@ -59,7 +59,7 @@ final class Inode {
                 state.getSize() >= 0
                         && firstSize >= 0
                         && change != Change.UNRECOGNIZED
-                        && (!isScratch() || change == Change.REPLACED)
+                        && (isScratch() ? change == Change.REPLACED : !isFolder)
                         && (change != Change.EDITED || pin != null)
                         && (state.getDraft().isEmpty() || isWhole() || change == Change.APPENDED),
                 "a file");

@@ -117,6 +117,20 @@ class DecoderFuzzTest {
     }
 
     @Example
+    void aFolderOutsideTheScratchFolderIsRejected() throws InvalidContinuationException {
+        Sample sample = SAMPLES.getFirst();
+        MemorySegment frame = MemorySegment.ofArray(sample.encoded);
+        var genuine = EncodedContinuation.decode(ContinuationBytes.of(frame), sample.program.hash, _ -> {});
+        PausedRun.Builder run = genuine.run().toBuilder();
+        run.getOwnedBuilder().addInodesBuilder().setName("box/key").setFolder(true);
+        MemorySegment forged = reframe(sample.encoded, run.build(), frame.asSlice(genuine.pagesAt()));
+
+        assertThatExceptionOfType(InvalidContinuationException.class)
+                .isThrownBy(() -> sample.program.restore(forged, RunSupervisor.UNBOUNDED))
+                .withMessageContaining("a file is impossible");
+    }
+
+    @Example
     void aContinuationOfAnotherModuleIsRejected() {
         var bytes = MemorySegment.ofArray(SAMPLES.getFirst().encoded);
 
