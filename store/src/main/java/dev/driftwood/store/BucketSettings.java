@@ -105,9 +105,16 @@ public record BucketSettings(Catalog catalog) {
         return true;
     }
 
-    private void fence(CatalogSection.Entry<BucketRecord> entry, ShardClient shards, Consumer<HashRange> behindIt, Deadline deadline) {
+    private void fence(
+            CatalogSection.Entry<BucketRecord> entry,
+            ShardClient shards,
+            Consumer<HashRange> behindIt,
+            Deadline deadline) {
         List<HashRange> missed = shards.tryToFence(
-                unfencedIn(entry).orElseGet(shards::ranges), BucketEntries.BUCKETS.revisionOf(entry), behindIt, deadline);
+                unfencedIn(entry).orElseGet(shards::ranges),
+                BucketEntries.BUCKETS.revisionOf(entry),
+                behindIt,
+                deadline);
         if (missed.isEmpty()) {
             return;
         }

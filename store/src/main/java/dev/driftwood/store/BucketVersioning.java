@@ -64,7 +64,8 @@ public final class BucketVersioning {
 
     private boolean change(String bucket, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
         return new BucketSettings(catalog)
-                .setAndFence(bucket, SETTING, change, shards, range -> awaitStagedRows(bucket, range, deadline), deadline);
+                .setAndFence(
+                        bucket, SETTING, change, shards, range -> awaitStagedRows(bucket, range, deadline), deadline);
     }
 
     /** A fence stops no row that is staged already, and such a row is applied as the old setting had it. */

@@ -144,7 +144,8 @@ class BucketsTest extends StoreScenario {
 
         assertThat(a.store().versioning().set(BUCKET, true, deadline())).isTrue();
 
-        assertThat(rig.homes.commit(before) || rig.homes.commit(stageThePhoto())).isTrue();
+        assertThat(rig.homes.commit(before) || rig.homes.commit(stageThePhoto()))
+                .isTrue();
         assertThat(a.read(PHOTO)).isEqualTo(TEXT.toByteArray());
         assertThat(a.store().versioning().before(PHOTO, Long.MAX_VALUE, 10, deadline()))
                 .extracting(version -> version.size())
