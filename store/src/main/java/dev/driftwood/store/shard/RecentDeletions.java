@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
@@ -25,13 +26,14 @@ public record RecentDeletions(List<ByteString> names, long throughSerial) {
                 .build();
     }
 
+    /** Only the deletions that took a key out of listings. */
     static DeletedKeys since(ShardMoment then, TableView table, HashRange range, RecoveryEpoch era) {
         ShardState state = RowDecoder.state(table);
         DeletedKeys.Builder reply = DeletedKeys.newBuilder();
         if (!then.equals(momentOf(range, era, then.getSerial())) || state.getExpiredThrough() > then.getSerial()) {
             return reply.setIsUnknown(true).build();
         }
-        RecentDeletions found = read(table, then.getSerial(), state.getLastSerial(), ROWS_IN_A_REPLY);
+        RecentDeletions found = read(table, then.getSerial(), state.getLastSerial(), ROWS_IN_A_REPLY, deletion -> !deletion.getWasAbsent());
         found.names().forEach(reply::addNamesBytes);
         if (found.throughSerial() < state.getLastSerial()) {
             reply.setNext(momentOf(range, era, found.throughSerial()));
@@ -41,12 +43,16 @@ public record RecentDeletions(List<ByteString> names, long throughSerial) {
 
     /** Looks at so many of the rows that await collection. */
     static RecentDeletions read(TableView table, long afterSerial, long lastSerial, int limit) {
+        return read(table, afterSerial, lastSerial, limit, _ -> true);
+    }
+
+    private static RecentDeletions read(TableView table, long afterSerial, long lastSerial, int limit, Predicate<Expiry> counts) {
         List<ByteString> names = new ArrayList<>();
         long after = Math.clamp(RowDecoder.state(table).getExpiredThrough(), afterSerial, lastSerial);
         int seen = 0;
         for (var row : table.scan(RowKeys.expiry(after + 1), RowKeys.expiry(lastSerial + 1))) {
             Expiry expiry = RowDecoder.parse(row.value(), Expiry.parser());
-            if (expiry.hasTombstone()) {
+            if (expiry.hasTombstone() && counts.test(expiry)) {
                 names.add(expiry.getNameBytes());
             }
             if (++seen == limit) {

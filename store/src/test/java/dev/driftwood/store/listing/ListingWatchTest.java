@@ -3,7 +3,6 @@ package dev.driftwood.store.listing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.object.Listing;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.Collections;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -52,13 +51,19 @@ class ListingWatchTest extends ListingScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Deletes that change no listing can make a locked program run again",
-            with = "a missing key")
     void aDeleteThatRemovesNothingIsNotReported() {
         assertThat(isDisturbedBy(() -> delete("a/none")))
                 .as("the delete of a missing key")
                 .isFalse();
+    }
+
+    @Test
+    void butItHidesNoneThatDid() {
+        assertThat(isDisturbedBy(() -> {
+                    comeAndGo("a/file");
+                    delete("a/file");
+                }))
+                .isTrue();
     }
 
     @Test
