@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  *       stands for its event, and the next delivery of that event takes its writes over and does not run.
  *   <li>That entry does not expire until its subscription has nothing left in this shard.
  *   <li>If the receipts that would show a lost delivery are missing, an event from before the revival fails without running. Only a
- *       person can have it delivered then.
+ *       person can have it delivered then. A job acts once on an object, so all of its events count, whichever version they have.
  * </ol>
  */
 final class LostDeliveries {
@@ -82,7 +82,8 @@ final class LostDeliveries {
                                 (int) number.asReadOnlyByteBuffer().getLong()))
                 : Optional.of(epoch());
         return missingBefore
-                .filter(since -> event.getVersion() <= RecoveryEpoch.versionAt(since.firstIndex()))
+                .filter(since ->
+                        origin.getIsOfJob() || event.getVersion() <= RecoveryEpoch.versionAt(since.firstIndex()))
                 .filter(since -> event.getConfirmedAfterRevival() < since.revival())
                 .isPresent();
     }

@@ -303,6 +303,24 @@ class RevivedShardsTest {
         assertThat(written("second")).hasSize(3);
     }
 
+    /** The new version is a new event for a trigger, but a job acts once on an object. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 3"})
+    void rewritingItsObjectDoesNotLetAJobActAgain(boolean isOfJob, int writes) throws Exception {
+        request.getOriginBuilder().setIsOfJob(isOfJob);
+        putTheSource();
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        deliver("lost", 1, 1, "first");
+        letHoursPassAtEveryKey(48);
+        revival.run();
+        survey();
+        putTheSource();
+
+        deliver("again", 2, cluster.read(nameIn(0, "box/source")).getNumber(), "second");
+
+        assertThat(written("second")).hasSize(writes);
+    }
+
     @Test
     void theExpiredReceiptsOfCallsThatTheCopyHasAsEndedStopNoEvent() throws Exception {
         send(Way.DECIDED_AT_HOME, "first");
@@ -435,7 +453,7 @@ class RevivedShardsTest {
         cluster.propose(KeyHash.of(source), put.build(), cluster.deadline());
     }
 
-    private void deliver(String stem, int serial, int version, String run) throws HomeUnreachable {
+    private void deliver(String stem, int serial, long version, String run) throws HomeUnreachable {
         String source = nameIn(0, "box/source");
         request.getOriginBuilder()
                 .setSubscription(1)
