@@ -3,13 +3,16 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
+import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.wire.AwaitedVersions;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.catalog.CatalogTransaction;
@@ -95,11 +98,11 @@ final class CodeCollector {
                 .filter(function ->
                         !function.value().hasCode() && !function.value().hasAwaited())
                 .toList();
-        noteUnused(Stream.concat(modules.stream(), deletions.stream()).collect(Collectors.toSet()));
+        List<Entry<AwaitedVersions>> notes = recent.list(FirstDeployments.NOTES);
+        noteUnused(Stream.of(modules, deletions, notes).flatMap(List::stream).collect(Collectors.toSet()));
 
-        deletions.stream()
-                .filter(deletion -> hasBeenUnusedFor(deletion, GRACE_FOR_DEPLOYMENTS))
-                .forEach(this::forget);
+        forgetOnceNoDeploymentNeeds(FUNCTIONS, deletions);
+        forgetOnceNoDeploymentNeeds(FirstDeployments.NOTES, notes);
         removeUnlessInUse(modules.stream()
                 .filter(module ->
                         hasBeenUnusedFor(module, module.value().getAwaitedBy() == 0 ? GRACE : GRACE_FOR_DEPLOYMENTS))
@@ -125,11 +128,14 @@ final class CodeCollector {
         return now - unusedSinceNanos.getOrDefault(entry, now) >= time.toNanos();
     }
 
-    private void forget(Entry<FunctionRecord> deletion) {
-        catalog.change(
-                Deadline.after(PATIENCE),
-                transaction -> transaction.get(FUNCTIONS, deletion.name()).equals(Optional.of(deletion))
-                        && transaction.remove(FUNCTIONS, deletion.name()));
+    private <T extends MessageLite> void forgetOnceNoDeploymentNeeds(
+            CatalogSection<T> section, List<Entry<T>> entries) {
+        entries.stream()
+                .filter(entry -> hasBeenUnusedFor(entry, GRACE_FOR_DEPLOYMENTS))
+                .forEach(entry -> catalog.change(
+                        Deadline.after(PATIENCE),
+                        transaction -> transaction.get(section, entry.name()).equals(Optional.of(entry))
+                                && transaction.remove(section, entry.name())));
     }
 
     private void removeUnlessInUse(List<Entry<ModuleRecord>> due) throws HomeUnreachable {

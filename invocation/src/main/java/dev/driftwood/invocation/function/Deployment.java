@@ -93,6 +93,14 @@ public final class Deployment {
      * @throws StoreException.OutcomeUnknown if it may have taken over. After any other exception it never will
      */
     public FunctionVersion complete(Consumer<DeploymentStage> progress) throws Overtaken, InvalidModuleException {
+        try {
+            return buildAndTakeOver(progress);
+        } finally {
+            FirstDeployments.end(services.catalog(), name(), draft.getVersion());
+        }
+    }
+
+    private FunctionVersion buildAndTakeOver(Consumer<DeploymentStage> progress) throws Overtaken, InvalidModuleException {
         AwaitedPart code = services.preparer().await(parts.code(), draft.getVersion(), progress);
         FunctionRecord.Builder record = draft.toBuilder();
         AwaitedPart image;
@@ -165,6 +173,7 @@ public final class Deployment {
                     .orElse(List.of());
             FunctionCatalog.point(
                     transaction, name(), FunctionHistory.afterDeploying(record, before, transaction.now()));
+            FirstDeployments.forget(transaction, name(), version -> version <= record.getVersion());
         }
         // This fails the transaction if the image has been collected, so a name never points at nothing.
         image.stopAwaiting(transaction);

@@ -39,6 +39,14 @@ final class FunctionCatalog {
         return RecoveryEpoch.versionAt(transaction.put(COUNTERS, "function-versions", Empty.getDefaultInstance()));
     }
 
+    /** One that awaits its code after a restore counts too. */
+    static boolean exists(CatalogTransaction transaction, String name) {
+        return transaction
+                .get(FUNCTIONS, name)
+                .filter(entry -> entry.value().hasCode() || entry.value().hasAwaited())
+                .isPresent();
+    }
+
     /**
      * Gives the name its new meaning. The module that it meant before gets a new revision, from which the {@link
      * CodeCollector} counts the time that the module has been unused.

@@ -71,8 +71,8 @@ public final class Functions {
                     "a function may print at most " + MAX_RESULT_BYTES + " bytes; write anything larger to an object");
         }
         Deadline deadline = Deadline.after(Deployment.TIME_LIMIT);
-        long version = services.registry().nextVersion();
         ModuleParts parts = ModuleParts.of(module);
+        long version = services.registry().numberDeployment(name);
         FunctionRecord record = FunctionRecord.newBuilder()
                 .setVersion(version)
                 .setCode(settings.grants()
@@ -149,7 +149,7 @@ public final class Functions {
     }
 
     /**
-     * Returns once no node would accept a new invocation of the name, and says whether it existed. Deployments of it that
+     * Returns once no node would accept a new invocation of the name, and says whether it existed or was being deployed. Deployments of it that
      * are under way will not take over. Invocations that were accepted still end, and the code is collected after that.
      */
     public boolean delete(String name) {
@@ -159,13 +159,8 @@ public final class Functions {
         var existed = new AtomicBoolean();
         catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
             long version = FunctionCatalog.nextVersion(transaction);
-            existed.compareAndSet(
-                    false,
-                    transaction
-                            .get(FUNCTIONS, name)
-                            .filter(entry ->
-                                    entry.value().hasCode() || entry.value().hasAwaited())
-                            .isPresent());
+            boolean stopsADeployment = FirstDeployments.forget(transaction, name, _ -> true);
+            existed.compareAndSet(false, stopsADeployment || FunctionCatalog.exists(transaction, name));
             FunctionCatalog.point(
                     transaction,
                     name,

@@ -58,6 +58,10 @@ final class ModuleRegistry {
         return change(FunctionCatalog::nextVersion);
     }
 
+    long numberDeployment(String name) {
+        return change(transaction -> FirstDeployments.begin(transaction, name));
+    }
+
     /** The code that has been prepared from this source, if there is any. */
     Optional<AwaitedPart> awaitSavedCode(String source, long version) {
         return catalog.lastKnown().list(MODULES).stream()

@@ -86,7 +86,7 @@ class NativeEngineTest {
         awaitCompiling(List.of(compiler)).pause();
         assertThat(gateway.client().invoke("sample", "{}").status()).isEqualTo(404);
         assertThat(gateway.client().send("DELETE", "/v1/functions/sample").status())
-                .isEqualTo(404);
+                .isEqualTo(200);
         compiler.resume();
 
         assertThat(linesOf(deployment).getLast().at("/error/code").asText()).isEqualTo("deployment_overtaken");

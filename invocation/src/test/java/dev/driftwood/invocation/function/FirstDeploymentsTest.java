@@ -1,0 +1,35 @@
+package dev.driftwood.invocation.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.MemoryCatalog;
+import dev.driftwood.store.catalog.Catalog;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FirstDeploymentsTest {
+    private final Catalog catalog = MemoryCatalog.create();
+    private final Functions functions = CatalogOnly.functionsIn(catalog);
+
+    @Test
+    void aDeletionThatStopsOneHasFoundSomethingEvenIfALaterOneHasFailed() {
+        var _ = begin();
+        FirstDeployments.end(catalog, "f", begin());
+
+        assertThat(functions.delete("f")).isTrue();
+        assertThat(functions.delete("f")).isFalse();
+    }
+
+    @Test
+    void oneThatHasFailedLeavesNothingToDelete() {
+        FirstDeployments.end(catalog, "f", begin());
+
+        assertThat(functions.delete("f")).isFalse();
+    }
+
+    private long begin() {
+        return catalog.change(
+                Deadline.after(Duration.ofMinutes(1)), transaction -> FirstDeployments.begin(transaction, "f"));
+    }
+}
