@@ -44,6 +44,18 @@ public final class FailureIndex {
                 .build();
     }
 
+    /** For an invocation that has failed. */
+    public static void put(Table table, Request request) {
+        put(
+                table,
+                IndexedFailure.newBuilder()
+                        .setPosition(positionOf(request))
+                        .setInvocation(request.getId())
+                        .setAccount(request.getAccount())
+                        .setFunction(request.getCode().getFunction())
+                        .build());
+    }
+
     public static void put(Table table, IndexedFailure failure) {
         table.put(key(failure.getPosition()), failure.toByteString());
     }

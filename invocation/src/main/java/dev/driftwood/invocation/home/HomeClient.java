@@ -406,7 +406,7 @@ public final class HomeClient {
         }
     }
 
-    /** Returns whether more entries have expired than it could drop at once. */
+    /** Returns whether there were more entries to drop or to index than it could at once. */
     boolean expire(ShardId home, long period) throws HomeUnreachable {
         var expire = Command.Expire.newBuilder().setPeriod(period).setPeriodsKept(retention.periodsKept());
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();

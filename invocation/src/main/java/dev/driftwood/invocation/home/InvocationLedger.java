@@ -47,6 +47,7 @@ final class InvocationLedger {
     private final CommitLedger commits;
     private final RevivalLedger revivals;
     private final LostDeliveries lostDeliveries;
+    private final OlderFailures olderFailures;
 
     InvocationLedger(Table table, ApplyContext context) {
         this.context = context;
@@ -56,6 +57,7 @@ final class InvocationLedger {
         commits = new CommitLedger(table, context);
         revivals = new RevivalLedger(table, context);
         lostDeliveries = new LostDeliveries(table, context);
+        olderFailures = new OlderFailures(table);
     }
 
     /** Any command may be repeated, however late. At worst that aborts a round, or moves the moment at which home gives up. */
@@ -232,7 +234,9 @@ final class InvocationLedger {
         long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
         boolean isMoreDue = entries.dropOldest(
                 entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE, lostDeliveries::renewIfAwaited);
-        return Verdict.newBuilder().setGranted(isMoreDue).build();
+        return Verdict.newBuilder()
+                .setGranted(isMoreDue || olderFailures.indexSome())
+                .build();
     }
 
     private Optional<Entry> running(long sequence) {

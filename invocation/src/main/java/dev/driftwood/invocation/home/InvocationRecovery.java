@@ -94,6 +94,7 @@ public final class InvocationRecovery {
     private boolean hasLed;
     private long agedAt;
     private boolean isAging;
+    private boolean isIndexing;
     private long period = -1;
     private long periodSeenAt;
 
@@ -197,6 +198,7 @@ public final class InvocationRecovery {
         watch(state, isFirstLead);
         countPeriods(state.counters(), replica.isLeader());
         if (replica.isLeader()) {
+            indexOlderFailures(state.counters());
             commitAges(state);
             state.active().forEach(this::consider);
         }
@@ -274,13 +276,21 @@ public final class InvocationRecovery {
                 && now() - periodSeenAt >= node.homes().retention().period().toNanos()) {
             periodSeenAt = now();
             long next = period + 1;
-            spawn(
-                    () -> {
-                        while (node.homes().expire(home, next)) {
-                            log.debug("Home {} has more expired invocations to drop", home);
-                        }
-                    },
-                    () -> {});
+            spawn(() -> expire(next), () -> {});
+        }
+    }
+
+    /** The command that expires records does that too, and need not wait for a period to end. */
+    private void indexOlderFailures(Counters counters) {
+        if (OlderFailures.mayBeLeft(counters) && !isIndexing) {
+            isIndexing = true;
+            spawn(() -> expire(counters.getPeriod()), () -> isIndexing = false);
+        }
+    }
+
+    private void expire(long inPeriod) throws HomeUnreachable {
+        while (node.homes().expire(home, inPeriod)) {
+            log.debug("Home {} has more records to drop or to index", home);
         }
     }
 

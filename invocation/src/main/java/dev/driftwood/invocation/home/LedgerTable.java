@@ -9,7 +9,6 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.IndexedFailure;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
@@ -155,7 +154,8 @@ public class LedgerTable {
         public Entry add(Entry.Builder entry) {
             Counters counters = counters();
             long sequence = counters.getNextSequence();
-            save(counters.toBuilder().setNextSequence(sequence + 1));
+            Counters.Builder next = counters.toBuilder().setNextSequence(sequence + 1);
+            save(table.isCommandFromV44OrEarlier() ? next : next.setIndexedFrom(OlderFailures.indexedFrom(counters)));
             table.put(nameKey(entry.getRequest().getId()), number(sequence));
             return update(entry.setSequence(sequence).setAfterV44(!table.isCommandFromV44OrEarlier()));
         }
@@ -182,14 +182,7 @@ public class LedgerTable {
             Request request = entry.getRequest();
             boolean isIndexed = ending.hasFault() && !table.isCommandFromV40OrEarlier();
             if (isIndexed) {
-                FailureIndex.put(
-                        table,
-                        IndexedFailure.newBuilder()
-                                .setPosition(FailureIndex.positionOf(request))
-                                .setInvocation(request.getId())
-                                .setAccount(request.getAccount())
-                                .setFunction(request.getCode().getFunction())
-                                .build());
+                FailureIndex.put(table, request);
             }
             Entry ended = Entry.newBuilder()
                     .setSeries(entry.getSeries())

@@ -14,7 +14,6 @@ import dev.driftwood.invocation.wire.SendPosition;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.map.HashRange;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +62,6 @@ class FailureIndexTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Failures from before the upgrade are not listed", with = "the failures that are listed")
     void butIsListedOnceThisReleaseHasKeptItsRecord() {
         Shard home = new SimulatedShards().all().getFirst().fromV40();
         var _ = failACallAt(home);

@@ -111,6 +111,10 @@ final class StoredFunctions {
 
     /** Goes on where the old release left off. */
     void assertCarriedOnBy(Api api, StoredObjects objects) {
+        Api.until(
+                () -> api.json("/v1/invocations?state=failed&function=copy").findValuesAsText("id"),
+                listed -> listed.contains("failed"));
+
         String log = api.text("kept/log");
         succeed(api, "append", Map.of("key", "kept/log", "line", "more"));
         objects.note(api, "kept/log", (log + "more\n").getBytes(UTF_8));
