@@ -100,7 +100,8 @@ public final class Deployment {
         }
     }
 
-    private FunctionVersion buildAndTakeOver(Consumer<DeploymentStage> progress) throws Overtaken, InvalidModuleException {
+    private FunctionVersion buildAndTakeOver(Consumer<DeploymentStage> progress)
+            throws Overtaken, InvalidModuleException {
         AwaitedPart code = services.preparer().await(parts.code(), draft.getVersion(), progress);
         FunctionRecord.Builder record = draft.toBuilder();
         AwaitedPart image;

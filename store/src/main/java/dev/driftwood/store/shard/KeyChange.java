@@ -282,7 +282,9 @@ final class KeyChange {
                         .addAllSkipped(skippedBefore(number))
                         .build()
                         .toByteString());
-        retention.expire(Expiry.newBuilder().setTombstone(number).setWasAbsent(last.head().isEmpty() && !table.isCommandFromV44OrEarlier()));
+        retention.expire(Expiry.newBuilder()
+                .setTombstone(number)
+                .setWasAbsent(last.head().isEmpty() && !table.isCommandFromV44OrEarlier()));
         current.filter(removed -> !removed.getIsDeleteMarker())
                 .ifPresent(_ -> new KeyEvents(table, write).deleted(number));
     }

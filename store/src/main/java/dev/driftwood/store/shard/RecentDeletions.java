@@ -1,6 +1,5 @@
 package dev.driftwood.store.shard;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
@@ -11,6 +10,7 @@ import dev.driftwood.store.wire.ShardMoment;
 import dev.driftwood.store.wire.ShardState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The names of some of the keys that a shard has deleted lately. They may have been written again since. */
 public record RecentDeletions(List<ByteString> names, long throughSerial) {
@@ -33,7 +33,8 @@ public record RecentDeletions(List<ByteString> names, long throughSerial) {
         if (!then.equals(momentOf(range, era, then.getSerial())) || state.getExpiredThrough() > then.getSerial()) {
             return reply.setIsUnknown(true).build();
         }
-        RecentDeletions found = read(table, then.getSerial(), state.getLastSerial(), ROWS_IN_A_REPLY, deletion -> !deletion.getWasAbsent());
+        RecentDeletions found = read(
+                table, then.getSerial(), state.getLastSerial(), ROWS_IN_A_REPLY, deletion -> !deletion.getWasAbsent());
         found.names().forEach(reply::addNamesBytes);
         if (found.throughSerial() < state.getLastSerial()) {
             reply.setNext(momentOf(range, era, found.throughSerial()));
@@ -46,7 +47,8 @@ public record RecentDeletions(List<ByteString> names, long throughSerial) {
         return read(table, afterSerial, lastSerial, limit, _ -> true);
     }
 
-    private static RecentDeletions read(TableView table, long afterSerial, long lastSerial, int limit, Predicate<Expiry> counts) {
+    private static RecentDeletions read(
+            TableView table, long afterSerial, long lastSerial, int limit, Predicate<Expiry> counts) {
         List<ByteString> names = new ArrayList<>();
         long after = Math.clamp(RowDecoder.state(table).getExpiredThrough(), afterSerial, lastSerial);
         int seen = 0;
