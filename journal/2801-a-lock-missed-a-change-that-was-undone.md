@@ -22,7 +22,7 @@ That would take a writer whose catalog has outlived its lease, and a pruner that
 **A lead that came to nothing.** `InputVersions.findChangedFor` reads no input for such a run. It need not: all of the run's look-ups become rows, its listings are checked here,
 and `RenditionOpeningEffects.adopt` has made what its renditions read its own.
 
-**What it broke.** An outside test of this fix found a program of 0.2 s taking 7 to 13 s beside deletes of a missing key, or of the first key of a queue. That is still open.
+**What it broke.** An outside test of this fix found a program of 0.2 s taking 7 to 13 s beside deletes of a missing key, or of the first key of a queue. [Entry 3036](3036-harmless-deletes-reran-a-locked-program.md) mends that.
 
 **Tests.** `RepeatedListingsTest`, which was expected to fail, and `ListingWatchTest`.
 

@@ -17,8 +17,10 @@ cannot be made in time, the call fails at once as `memory_limit`, and is told ho
 
 **A wrong guess.** At first tasks shared once 256 MiB had been copied. An outside test then got `cpu_limit` for 128 tasks that wrote scattered words of 32 MiB, which had been charged 0.1 s: a fault is the function's CPU time, and a copy is not.
 
-At first those 11 s counted from the start of each fork. A review saw that, and three forks of 256 tasks with 150 MiB then timed out on a real node. No test reaches the switch.
+At first those 11 s counted from the start of each fork. A review saw that, and three forks of 256 tasks with 150 MiB then timed out on a real node. `ForkedHeapTest` now covers the switch.
 
 **Tests.** `SharedPagesTest`, and `LargeCallTest.aForkWithNeitherRoomToShareItsHeapNorTimeToCopyItIsToldSo`, which was expected to fail.
+
+**Still open.** A heap of over a third of the budget can get `memory_limit`, though it is within a function's limits. No further fix was tried, and `ForkTaskRouterTest.aHeapThatFitsOnceIsNotCopiedForEachTask` is expected to fail.
 
 **Cost.** Each task that shares gets a new sandbox, and no huge pages.
