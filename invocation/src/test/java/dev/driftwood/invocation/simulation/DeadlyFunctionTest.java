@@ -29,6 +29,7 @@ class DeadlyFunctionTest {
 
         Resends() {
             super(0, Workload.STARTED_EARLY, Sabotage.NONE, 3, 1);
+            countsEarlyRuns = true;
         }
 
         @Override

@@ -222,7 +222,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
-            } else if (!wouldStartEarly() || !send.countEarlyRun()) {
+            } else if (!wouldStartEarly() || (world.countsEarlyRuns && !send.countEarlyRun())) {
                 send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else if (world.workload == Workload.HELD_BACK) {
                 startThenAccept(send);

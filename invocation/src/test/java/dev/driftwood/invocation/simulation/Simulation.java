@@ -49,12 +49,16 @@ abstract class Simulation {
     /** The most by which busy nodes delay an attempt's reports to its gateway. */
     Duration reportDelay = Duration.ZERO;
 
+    /** A gateway does so only for an id that a client can send again. Nothing but the bound on a deadly function may rely on it. */
+    boolean countsEarlyRuns;
+
     private long sweptAt;
     private List<KeyRows> stagedAtLastSweep = List.of();
 
     Simulation(long seed, Workload workload, Sabotage sabotage, int nodeCount, int shardCount) {
         this.workload = workload;
         this.sabotage = sabotage;
+        countsEarlyRuns = seed % 2 != 0;
         random = new Random(new SplittableRandom(seed).nextLong());
         network = new Network(time, random, shardCount);
         tables = new ShardTables(network, history, sabotage);

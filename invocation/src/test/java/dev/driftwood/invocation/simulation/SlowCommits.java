@@ -90,12 +90,16 @@ final class SlowCommits extends Simulation {
         reportDelay = load.reportDelay();
     }
 
+    /** Counting an early run takes a slow command too, so each seed runs with it and without. */
     static Tally tally(int seeds, Load load) {
         List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
-        Seeds.forEach(Seeds.FIRST, seeds, seed -> {
-            var simulation = new SlowCommits(seed, load);
-            tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
-        });
+        for (boolean countsEarlyRuns : List.of(false, true)) {
+            Seeds.forEach(Seeds.FIRST, seeds, seed -> {
+                var simulation = new SlowCommits(seed, load);
+                simulation.countsEarlyRuns = countsEarlyRuns;
+                tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
+            });
+        }
         return tallies.stream().reduce(Tally::plus).orElseThrow();
     }
 
