@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A store that has no objects, and may only be asked to look them up. */
@@ -28,34 +29,46 @@ public final class LookUps {
 
     /** All other keys are in one healthy shard. */
     public static ShardCircuitBreaker breakerWithASlowShardFor(Set<KeyHash> slowKeys) {
-        var slow = new ShardId(2);
-        var shard = new ShardCircuitBreaker.Shards() {
-            @Override
-            public ShardId shardFor(KeyHash key) {
-                return slowKeys.contains(key) ? slow : new ShardId(1);
-            }
+        return new ShardCircuitBreaker(new TwoShards(slowKeys, false), Runnable::run, System::nanoTime);
+    }
 
-            @Override
-            public boolean waitsForSlowDisk(ShardId id) {
-                return id.equals(slow);
-            }
+    /** It knows of that outage whenever it is asked, since a whole one passes between two looks at its clock. */
+    public static ShardCircuitBreaker breakerWithADeadShardFor(Set<KeyHash> deadKeys) {
+        var nanos = new AtomicLong();
+        return new ShardCircuitBreaker(
+                new TwoShards(deadKeys, true),
+                Runnable::run,
+                () -> nanos.addAndGet(ShardCircuitBreaker.OUTAGE.toNanos()));
+    }
 
-            @Override
-            public List<KeyHash> oneKeyOfEach() {
-                return List.of(new KeyHash(0));
-            }
+    /** The shard of these keys is dead or slow. */
+    private record TwoShards(Set<KeyHash> impairedKeys, boolean isDead) implements ShardCircuitBreaker.Shards {
+        private static final ShardId IMPAIRED = new ShardId(2);
 
-            @Override
-            public boolean looksDown(ShardId id) {
-                return false;
-            }
+        @Override
+        public ShardId shardFor(KeyHash key) {
+            return impairedKeys.contains(key) ? IMPAIRED : new ShardId(1);
+        }
 
-            @Override
-            public boolean answers(KeyHash key, Duration patience) {
-                return true;
-            }
-        };
-        return new ShardCircuitBreaker(shard, Runnable::run, System::nanoTime);
+        @Override
+        public boolean waitsForSlowDisk(ShardId id) {
+            return !isDead && id.equals(IMPAIRED);
+        }
+
+        @Override
+        public List<KeyHash> oneKeyOfEach() {
+            return List.of(new KeyHash(0));
+        }
+
+        @Override
+        public boolean looksDown(ShardId id) {
+            return isDead && id.equals(IMPAIRED);
+        }
+
+        @Override
+        public boolean answers(KeyHash key, Duration patience) {
+            return !looksDown(shardFor(key));
+        }
     }
 
     public static ObjectCalls thatFirst(Consumer<Deadline> wait) {

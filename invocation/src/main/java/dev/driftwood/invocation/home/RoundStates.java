@@ -2,11 +2,13 @@ package dev.driftwood.invocation.home;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.StoreException;
+import java.util.function.Supplier;
 
-/** Tells the store what became of the round of a row that it has met. A home that is known to be down is not waited for. */
+/** Tells the store what became of the round of a row that it has met. A shard that is known to be down is not waited for. */
 public record RoundStates(HomeClient homes, ShardCircuitBreaker breaker) implements RoundHomes {
     private interface Question {
         State ask() throws HomeUnreachable;
@@ -14,23 +16,29 @@ public record RoundStates(HomeClient homes, ShardCircuitBreaker breaker) impleme
 
     @Override
     public State stateOf(Round round, Deadline deadline) {
-        return ask(round, () -> homes.stateOf(round, deadline));
+        return ask(round.home(), () -> homes.stateOf(round, deadline));
     }
 
     @Override
     public State abort(Round round, Deadline deadline) {
-        return ask(round, () -> homes.abortIfOpen(round, deadline).getIsCommitted() ? State.COMMITTED : State.OVER);
+        return ask(
+                round.home(), () -> homes.abortIfOpen(round, deadline).getIsCommitted() ? State.COMMITTED : State.OVER);
     }
 
-    private State ask(Round round, Question question) {
-        String why = "an invocation is committing to this key, and its home shard is unavailable";
-        if (!breaker.mayAnswer(round.home())) {
+    @Override
+    public State askInPlaceOfHome(KeyHash decidedAt, Supplier<State> question) {
+        return ask(decidedAt, question::get);
+    }
+
+    private State ask(KeyHash decider, Question question) {
+        String why = "an invocation is committing to this key, and the shard that decides its commit is unavailable";
+        if (!breaker.mayAnswer(decider)) {
             throw new StoreException.Unavailable(why, null);
         }
-        Runnable ifUnanswered = breaker.watchCall(round.home());
+        Runnable ifUnanswered = breaker.watchCall(decider);
         try {
             return question.ask();
-        } catch (HomeUnreachable e) {
+        } catch (HomeUnreachable | StoreException.Unavailable e) {
             ifUnanswered.run();
             throw new StoreException.Unavailable(why, e);
         }

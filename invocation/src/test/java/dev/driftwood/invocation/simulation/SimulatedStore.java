@@ -227,6 +227,11 @@ final class SimulatedStore implements ObjectCalls {
         public State abort(Round round, Deadline deadline) {
             throw new AssertionError("a reader aborts no round");
         }
+
+        @Override
+        public State askInPlaceOfHome(KeyHash decidedAt, Supplier<State> question) {
+            return homes.askInPlaceOfHome(decidedAt, question);
+        }
     }
 
     @Override

@@ -10,7 +10,7 @@ public final class OtherShardSilent extends Exception {
     private final String holding;
 
     OtherShardSilent(Round round, StoreException silence) {
-        this(round.decidedAt().orElse(round.home()), "another commit to one of its objects", silence);
+        this(round.decider(), "another commit to one of its objects", silence);
     }
 
     public OtherShardSilent(KeyHash shard, String holding, Exception silence) {

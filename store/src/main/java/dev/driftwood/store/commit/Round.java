@@ -30,6 +30,11 @@ public record Round(
         return new Round(home, series, sequence, number, beganMillis, Optional.of(key.hash()));
     }
 
+    /** Leads to the only shard that knows whether it has committed. */
+    public KeyHash decider() {
+        return decidedAt.orElse(home);
+    }
+
     public static Round of(RoundName wire) {
         return new Round(
                 new KeyHash(wire.getHome()),

@@ -28,9 +28,11 @@ record RoundDeciders(ShardPort shards, RoundHomes homes) implements RoundHomes {
         return askAbout(round, () -> abortIfOpen(round, deadline));
     }
 
-    private static State askAbout(Round round, Supplier<State> question) {
+    private State askAbout(Round round, Supplier<State> question) {
         try {
-            return question.get();
+            return round.decidedAt()
+                    .map(key -> homes.askInPlaceOfHome(key, question))
+                    .orElseGet(question);
         } catch (StoreException.Unavailable silence) {
             throw new StoreException.Unavailable(
                     String.valueOf(silence.getMessage()), new OtherShardSilent(round, silence));

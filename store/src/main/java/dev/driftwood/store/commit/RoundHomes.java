@@ -1,7 +1,9 @@
 package dev.driftwood.store.commit;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
+import java.util.function.Supplier;
 
 /**
  * Those who decide rounds. Both calls are linearizable, and throw {@link StoreException.Unavailable} if the home does not answer.
@@ -25,4 +27,9 @@ public interface RoundHomes {
 
     /** Aborts the round if it is open, and returns its state after that. */
     State abort(Round round, Deadline deadline);
+
+    /** Puts a question to the shard that decides a round in place of its home. One that is known to be down need not be waited for. */
+    default State askInPlaceOfHome(KeyHash decidedAt, Supplier<State> question) {
+        return question.get();
+    }
 }
