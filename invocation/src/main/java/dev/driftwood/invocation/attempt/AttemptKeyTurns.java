@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -135,12 +136,16 @@ final class AttemptKeyTurns {
             contestAll(lost.key(), commits);
             throw lost;
         }
-        keepReporting(Activity.COMMITTING, store);
+        SlowShardGuard guard = store.guardFor(attempt);
+        // A commit that waits for a shard that is down would keep healthy keys for all of its patience.
+        keepReporting(
+                () -> guard.mayAllAnswer(commits.stream().map(KeyCommit::key)) ? Activity.COMMITTING : Activity.ALIVE,
+                store);
     }
 
-    private void keepReporting(Activity activity, StoreEffects store) {
+    private void keepReporting(Supplier<Activity> activity, StoreEffects store) {
         PackedTurns held = pack();
-        extension = () -> held.getHeldList().forEach(key -> store.renewTurn(key, held.getHolder(), activity));
+        extension = () -> held.getHeldList().forEach(key -> store.renewTurn(key, held.getHolder(), activity.get()));
     }
 
     /** Keeps its turns while its own thread waits or computes. Any thread may call it. */
@@ -167,7 +172,7 @@ final class AttemptKeyTurns {
             switch (store.lookUpInTurn(key, turnAt(key))) {
                 case TurnAnswer.Granted(var now) -> {
                     hold(key);
-                    keepReporting(Activity.ALIVE, store);
+                    keepReporting(() -> Activity.ALIVE, store);
                     if (attempt.overlay().hasFoundOtherThan(key, now)) {
                         throw rerun(key, all);
                     }
@@ -359,7 +364,7 @@ final class AttemptKeyTurns {
         if (!isHolding) {
             return;
         }
-        keepReporting(Activity.ALIVE, store);
+        keepReporting(() -> Activity.ALIVE, store);
         if (!state.getIsInLine()) {
             state.getHeldList().forEach(key -> store.renewTurn(key, state.getHolder(), Activity.PROGRESSING));
         }

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.attempt;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps a shard that needs a slow disk from making other shards' callers wait. An attempt holds its keys until its home and all
@@ -39,6 +40,11 @@ record SlowShardGuard(ShardCircuitBreaker breaker, KeyHash home) {
         if (breaker.isOpen(hash)) {
             throw new ShardUnavailable(key, hash);
         }
+    }
+
+    /** Whether neither the home nor the shard of any of these keys is known to be down. */
+    boolean mayAllAnswer(Stream<String> keys) {
+        return breaker.mayAnswer(home) && keys.map(KeyHash::of).allMatch(breaker::mayAnswer);
     }
 
     private boolean isSlow(String key) {

@@ -24,7 +24,7 @@ import java.util.function.Function;
 
 /** Attempts that are not accepted, and have come to a write that needs a turn. */
 public final class AttemptsAtKeys {
-    private static final TurnAnswer<KeyState> GRANTED =
+    static final TurnAnswer<KeyState> GRANTED =
             new TurnAnswer.Granted<>(new KeyState(Optional.empty(), new KeyStamp(0, false, 1)));
 
     private AttemptsAtKeys() {}
