@@ -7,9 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OutageSimulationTest {
     private static final long FEW = Math.ceilDiv(Seeds.COUNT, 12);
+
+    /** As many as a campaign's checker puts down to chance. */
+    private static final int TOLERATED_LATE_CALLS = 5;
+
+    private static final Map<Long, Lateness> CONTESTED_OUTAGES = new TreeMap<>();
+
+    private record Lateness(LongOutage.Punctuality punctuality, List<Duration> lateCalls) {}
 
     @Test
     void everyPromiseHoldsThroughALongOutage() {
@@ -36,23 +42,28 @@ class OutageSimulationTest {
     }
 
     @Test
+    void noSingleOutageMakesMoreThanAFewOfThoseLate() {
+        contestedOutages()
+                .forEach((seed, outage) -> assertThat(outage.lateCalls())
+                        .as("late calls with seed %d", seed)
+                        .hasSizeLessThanOrEqualTo(TOLERATED_LATE_CALLS));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Calls that share keys can be late during an outage", with = "that need no dead shard")
+    void callsThatContendForKeysAreOnTimeInEachOutage() {
+        contestedOutages().values().forEach(outage -> outage.punctuality().check());
+    }
+
+    @Test
     @ExpectedToFail(
             issue = "Calls that share keys can be late during an outage",
             with = "just before the shard's return")
-    void callsThatContendForKeysAreOnTimeInEachOutage() {
-        Map<Long, List<Duration>> lateCalls = new ConcurrentSkipListMap<>();
-        Queue<LongOutage.Punctuality> punctualities = new ConcurrentLinkedQueue<>();
-        // They are judged afterwards, so that the verdict does not depend on which run ends first.
-        Seeds.forEach(0, 250, seed -> {
-            LongOutage outage = new LongOutage(seed, Sabotage.NONE).withContestedKeys();
-            var _ = Seeds.run(seed, outage);
-            lateCalls.put(seed, outage.lateCalls());
-            punctualities.add(outage.punctuality());
-        });
-        lateCalls.forEach((seed, late) -> assertThat(late)
-                .as("late calls that were sent just before the shard's return, with seed %d", seed)
-                .noneMatch(beforeTheReturn -> beforeTheReturn.toSeconds() < 2));
-        punctualities.forEach(LongOutage.Punctuality::check);
+    void evenIfTheyAreSentJustBeforeItEnds() {
+        contestedOutages()
+                .forEach((seed, outage) -> assertThat(outage.lateCalls())
+                        .as("late calls that were sent just before the shard's return, with seed %d", seed)
+                        .noneMatch(beforeTheReturn -> beforeTheReturn.toSeconds() < 2));
     }
 
     @Test
@@ -128,6 +139,20 @@ class OutageSimulationTest {
     @Test
     void anInvocationWhoseAttemptsAreAllKilledFailsWithoutWriting() {
         assertThat(Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 0))).containsKey("too_many_attempts");
+    }
+
+    /** They run once, and are judged afterwards by their seeds, so that no verdict depends on which run ends first. */
+    private static synchronized Map<Long, Lateness> contestedOutages() {
+        if (CONTESTED_OUTAGES.isEmpty()) {
+            Map<Long, Lateness> all = new ConcurrentHashMap<>();
+            Seeds.forEach(0, 250, seed -> {
+                LongOutage outage = new LongOutage(seed, Sabotage.NONE).withContestedKeys();
+                var _ = Seeds.run(seed, outage);
+                all.put(seed, new Lateness(outage.punctuality(), outage.lateCalls()));
+            });
+            CONTESTED_OUTAGES.putAll(all);
+        }
+        return CONTESTED_OUTAGES;
     }
 
     /** Returns how many invocations it had. */
