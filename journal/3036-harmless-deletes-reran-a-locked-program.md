@@ -12,6 +12,13 @@ A folder has up to 128 witnesses, and existed at the moment if any one of them w
 | Always list 128 keys for a probe | Programs probe every folder of a path, and nearly all are quiet |
 | Take a key of the later listing as a witness | It may have been written after the moment, which is the wrong answer of entry 2801 |
 
+The outside test's script was not at hand. A new one ran a program on three real nodes with three cores of a busy host, beside one client that deleted 20 to 55 times a second. That was too gentle to show the queue's part clearly.
+
+| Median and slowest of 12 calls | A missing key | A queue in a listed folder | A probed queue |
+|---|---|---|---|
+| Before | 0.74 s, 1.72 s | 0.25 s, 0.58 s | 0.13 s, 0.26 s |
+| After | 0.23 s, 0.30 s | 0.19 s, 0.26 s | 0.21 s, 0.35 s |
+
 **Left.** A program still runs again if all the listed keys of a folder go during its commit, since the folder may then have been empty.
 
 **Tests.** `ListingWatchTest.aDeleteThatRemovesNothingIsNotReported`, which was expected to fail, and `RepeatedListingsTest.aQueueThatIsBeingConsumedStillExists`. Each is followed by its opposite.
