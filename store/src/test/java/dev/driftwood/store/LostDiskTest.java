@@ -39,7 +39,8 @@ class LostDiskTest extends StoreScenario {
         eventually().until(() -> bookmarkOf(a) > 500);
         a.kill();
         Files.delete(deleted.toPath());
-        rig.setRoster(ids(b, c, a));
+        // An uploader tries a dead holder once more, and could bring it the file after its restart.
+        rig.setRoster(ids(b, c));
         putByte("missed");
 
         Node restarted = rig.restart(a);
