@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -123,25 +122,15 @@ class DamagedFilesTest {
                 .until(DamagedFilesTest::largeTable, Optional::isPresent)
                 .orElseThrow();
 
-        byte[] sound = Files.readAllBytes(table);
+        // Parity would mend a single bit in place, if that were quicker than asking the other holders.
         try (var file = new RandomAccessFile(table.toFile(), "rw")) {
             file.seek(MIB);
-            file.write(sound[MIB] ^ 1);
+            file.write(new byte[MIB]);
         }
 
-        eventually()
-                .until(() -> Files.exists(table.resolveSibling("").resolveSibling("damaged"))
-                        || hasByte(table, MIB, sound[MIB]));
+        eventually().until(() -> Files.exists(table.resolveSibling("").resolveSibling("damaged")));
         assertThat(scrubber.node().log()).contains(table.getFileName() + " fails its check");
         assertThat(box.get(scrubber.node(), "small")).isEqualTo(last);
-    }
-
-    private static boolean hasByte(Path file, int position, byte expected) throws IOException {
-        try {
-            return Files.readAllBytes(file)[position] == expected;
-        } catch (NoSuchFileException _) {
-            return false;
-        }
     }
 
     private static Optional<Path> largeTable() throws IOException {
