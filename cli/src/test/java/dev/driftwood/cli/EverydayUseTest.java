@@ -148,6 +148,30 @@ class EverydayUseTest {
         assertThat(TERMINAL.fails("trigger", "failures", "crc")).contains("No trigger is named 'crc'");
     }
 
+    /** The function gives itself the code that a revival would. */
+    @Test
+    @Order(2)
+    void aFailureThatMayHaveWrittenIsSentAgainOnlyIfThatIsAskedFor() {
+        Path source = TERMINAL.dir().resolve("lossy.c");
+        String wasm = TERMINAL.dir().resolve("lossy.wasm").toString();
+        Folders.replace(source, "#include <driftwood.h>\nint main(void) { dw_fail(\"writes_lost\", \"perhaps\"); }\n");
+        TERMINAL.succeeds("build", source.toString(), "-o", wasm);
+        TERMINAL.succeeds("deploy", "lossy", wasm);
+        TERMINAL.succeeds("trigger", "put", "lossy", "notes/lossy/", "lossy");
+        TERMINAL.succeeds("put", "notes/lossy/a", HELLO.toString());
+        await().atMost(PATIENCE)
+                .until(() ->
+                        TERMINAL.succeeds("trigger", "failures", "lossy").out().contains("writes_lost"));
+
+        assertThat(TERMINAL.succeeds("trigger", "retry", "lossy").out()).contains("0 retried");
+        assertThat(TERMINAL.succeeds("trigger", "retry", "lossy", "--writes-lost", "--object", "notes/lossy/a")
+                        .out())
+                .contains("1 retried");
+
+        TERMINAL.succeeds("trigger", "delete", "lossy");
+        TERMINAL.succeeds("undeploy", "lossy");
+    }
+
     @Test
     @Order(2)
     void aJobIsWatchedAndItsFailureIsFoundMendedAndSentAgain() {
