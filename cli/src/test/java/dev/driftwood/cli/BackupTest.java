@@ -434,6 +434,26 @@ class BackupTest {
         assertThat(source.get("kept/i/back").text()).isEqualTo("now");
     }
 
+    /** Restoring a version gives it any date, as a wrong clock would. The next version inherits that. */
+    @Test
+    @Order(13)
+    void undeleteDoesNotGoByDatesThatHaveYetToCome() {
+        long ahead = Instant.now().plus(Duration.ofHours(1)).toEpochMilli();
+        String version = """
+                {"follows": 0, "highest": 1, "replaced_millis": 0, "version": {"key": "j/ahead", "version_id": 1, \
+                "number": 1, "is_delete_marker": false, "size": 1, "etag": "9dd4e461268c8034f5c8564e155c67a6", \
+                "modified_millis": %d, "noncurrent_millis": 0, "had_predecessor": false, "absent_from_millis": 0, \
+                "absent_until_millis": 0, "content_type": "text/plain", "metadata": {}}}
+                x""".formatted(ahead);
+        source.send("POST", "/v1/backup/versions/kept", BodyPublishers.ofString(version))
+                .orThrow();
+        source.put("kept/j/ahead", "then").orThrow();
+
+        assertThat(OLD.fails("undelete", "kept/j/", "--at", Instant.now().toString()))
+                .contains("kept/j/ahead", "future");
+        assertThat(source.get("kept/j/ahead").text()).isEqualTo("then");
+    }
+
     @Test
     @Order(14)
     void aBackupWithADamagedListTakesNoSoundOnesPlace() throws IOException {

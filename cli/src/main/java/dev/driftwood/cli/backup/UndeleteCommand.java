@@ -8,6 +8,7 @@ import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class UndeleteCommand implements Runnable {
     private static final String IF_VERSION = "X-Driftwood-If-Version";
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
+    private static final Duration USUAL_SKEW = Duration.ofSeconds(5);
 
     @Parameters(paramLabel = "BUCKET/PREFIX")
     String prefix = "";
@@ -55,7 +57,7 @@ public final class UndeleteCommand implements Runnable {
         RESTORED,
         HIDDEN,
         NONE,
-        /** The version of that time is not kept, so the object is left alone. */
+        /** The version of that time is not kept, or the dates do not show which it is, so the object is left alone. */
         UNKNOWN
     }
 
@@ -90,8 +92,8 @@ public final class UndeleteCommand implements Runnable {
                 (isDryRun ? "Nothing was changed. A real run would give: " : "") + result.restored() + " restored, "
                         + result.hidden() + " hidden, " + result.unchanged() + " unchanged");
         if (result.unknown() > 0) {
-            throw new CommandException("the version of that time is not kept for " + result.unknown()
-                    + " of the objects, which were left alone");
+            throw new CommandException("the version of that time is not kept, or the next is dated in the future, for "
+                    + result.unknown() + " of the objects, which were left alone");
         }
     }
 
@@ -110,9 +112,16 @@ public final class UndeleteCommand implements Runnable {
                 .filter(version -> version.modifiedMillis() <= millis)
                 .findFirst();
         Version oldest = newestFirst.getLast();
+        // A date that has yet to come is a wrong clock's, and does not show that its version came after that time.
+        long present = Instant.now().plus(USUAL_SKEW).toEpochMilli();
+        boolean isNextMisdated = newestFirst.reversed().stream()
+                .filter(version -> version.modifiedMillis() > millis)
+                .limit(1)
+                .anyMatch(next -> next.modifiedMillis() > present);
         // A version without an id has destroyed whatever it replaced.
-        if (last.map(version -> version.mayHaveGivenWayAt(millis))
-                .orElse(oldest.versionId() == 0 || oldest.hadPredecessor())) {
+        if (isNextMisdated
+                || last.map(version -> version.mayHaveGivenWayAt(millis))
+                        .orElse(oldest.versionId() == 0 || oldest.hadPredecessor())) {
             System.err.println(
                     "driftwood: cannot tell what " + Json.compact(bucket + "/" + now.key()) + " was at that time");
             return Change.UNKNOWN;

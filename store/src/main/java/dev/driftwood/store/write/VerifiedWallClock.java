@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Dates this node's writes. Tools that synchronise go by those dates. So the clock is compared with other nodes' before its first use,
- * whenever it has jumped, and once a minute, and their time is used if it is behind.
+ * whenever it has jumped, and once a minute, and their time is used if it is far from that.
  */
 public final class VerifiedWallClock {
     /** As S3 allows its clients. Expiry counts in days. */
@@ -32,7 +32,10 @@ public final class VerifiedWallClock {
     /** @param lackAnotherNode whether other nodes were asked, and none of them has answered */
     public record Readings(List<Long> millis, boolean lackAnotherNode, boolean areOfAMajority) {}
 
-    /** @param origin the wall clock less the monotonic one, which changes only when the former jumps */
+    /**
+     * @param origin the wall clock less the monotonic one, which changes only when the former jumps
+     * @param behindMillis negative if it is ahead
+     */
     private record Verdict(long origin, long behindMillis, boolean isConfirmed, Deadline end) {
         boolean holdsAt(long presentOrigin) {
             return Math.abs(presentOrigin - origin) <= TOLERANCE_MILLIS;
@@ -69,7 +72,7 @@ public final class VerifiedWallClock {
     }
 
     private static LongPredicate acceptableTo(long own) {
-        return other -> other - own <= TOLERANCE_MILLIS;
+        return other -> Math.abs(other - own) <= TOLERANCE_MILLIS;
     }
 
     private long compare(long own, long origin, KeyHash key, Deadline deadline) {
@@ -93,7 +96,9 @@ public final class VerifiedWallClock {
                 .skip(readings.millis().size() / 2)
                 .findFirst()
                 .orElse(own);
-        long behind = acceptableTo(own).test(median) ? 0 : median - own;
+        // For the same reason, only a majority sets it back.
+        boolean stands = acceptableTo(own).test(median) || (median < own && !readings.areOfAMajority());
+        long behind = stands ? 0 : median - own;
         if (readings.areOfAMajority()) {
             // A cluster of one may grow, and the newcomers' clocks then count.
             boolean isConfirmed = behind == 0 && readings.millis().size() > 1;

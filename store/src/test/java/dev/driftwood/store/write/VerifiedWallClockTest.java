@@ -55,6 +55,22 @@ class VerifiedWallClockTest {
     }
 
     @Test
+    void norDoesItIfItIsTheWritersOwn() {
+        own = NOW + YEAR;
+        others = List.of(NOW + YEAR, NOW, NOW);
+
+        assertThat(List.of(date(), date())).containsOnly(NOW);
+    }
+
+    @Test
+    void aMinorityThatIsBehindSetsNoClockBack() {
+        nodes = 7;
+        others = List.of(NOW, 0L, 0L);
+
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
     void aNodeThatHearsOnlyItselfDatesNothing() {
         own = 0;
         others = List.of(0L);
