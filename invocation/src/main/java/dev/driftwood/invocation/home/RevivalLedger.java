@@ -194,7 +194,11 @@ final class RevivalLedger {
         loss.getKeysList().forEach(left::remove);
         loss.getMadeAgainList().forEach(write -> left.replace(write.getKey(), write));
         Ending ending = loss.getKeysCount() == 0 ? ended.getEnding() : LostWriteAudit.withWritesLost(ended.getEnding());
-        return entries.amend(ended, ending, List.copyOf(left.values()));
+        Entry amended = entries.amend(ended, ending, List.copyOf(left.values()));
+        if (!table.isCommandFromV44OrEarlier()) {
+            new TriggerDeliveries(table).amend(ended, amended);
+        }
+        return amended;
     }
 
     /** Whether only its result has been lost. */

@@ -72,7 +72,7 @@ public final class TriggerDeliveries {
         Outbox outbox = Outbox.beside(homes);
         long subscription = unfinished.getRequest().getOrigin().getSubscription();
         long serial = unfinished.getRequest().getOrigin().getSerial();
-        if (!ended.getEnding().hasFault() || RevivalLedger.hasAllItsWrites(ended)) {
+        if (completesItsEvent(ended)) {
             outbox.complete(subscription, serial);
             return true;
         }
@@ -95,6 +95,28 @@ public final class TriggerDeliveries {
             Origin origin = ended.getRequest().getOrigin();
             Outbox.beside(homes).fail(origin.getSubscription(), origin.getSerial(), failureOf(ended));
         }
+    }
+
+    /** If the invocation had completed an event, and has now lost writes, that event is listed among the failed ones. */
+    void amend(Entry before, Entry amended) {
+        if (before.getRequest().hasOrigin() && completesItsEvent(before) && !completesItsEvent(amended)) {
+            Origin origin = before.getRequest().getOrigin();
+            Event event = Event.newBuilder()
+                    .setObject(origin.getObject())
+                    .setVersion(origin.getVersion())
+                    .setIsDelete(origin.getIsDelete())
+                    .setIsWalked(origin.getIsOfJob())
+                    .setWrittenMillis(before.getRequest().getTimeMillis())
+                    .addAllCauses(origin.getCausesList().stream()
+                            .filter(cause -> cause != origin.getSubscription())
+                            .toList())
+                    .build();
+            Outbox.beside(homes).failAfterAll(origin.getSubscription(), event, failureOf(amended));
+        }
+    }
+
+    private static boolean completesItsEvent(Entry ended) {
+        return !ended.getEnding().hasFault() || RevivalLedger.hasAllItsWrites(ended);
     }
 
     private static DeliveryFailure failureOf(Entry ended) {

@@ -134,6 +134,7 @@ public record Trigger(Subscription subscription, TriggerDefinition definition, I
                 .setSerial(event.getSerial())
                 .setObject(event.getObject())
                 .setVersion(event.getVersion())
+                .setIsDelete(event.getIsDelete())
                 .setIsOfJob(kind() == Kind.JOB)
                 .addAllCauses(event.getCausesList());
         return (event.getCausesList().contains(id()) ? origin : origin.addCauses(id())).build();

@@ -11,6 +11,7 @@ import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
@@ -23,6 +24,9 @@ import dev.driftwood.replication.map.Shard;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +63,35 @@ class LostWriteAuditTest {
         assertThat(recordOf("whole").state()).isEqualTo(InvocationRecord.State.SUCCEEDED);
         assertThat(recordOf("partial").failure()).hasFieldOrPropertyWithValue("code", "writes_lost");
         assertThat(recordOf("partial").writes()).containsExactly(new InvocationRecord.Write("box/kept", 1));
+    }
+
+    @Test
+    void aTriggersSuccessThatHasLostAWriteIsListedOnceAmongItsFailures() throws Exception {
+        Origin.Builder origin = Origin.newBuilder()
+                .setSubscription(7)
+                .setVersion(3)
+                .setIsDelete(true)
+                .addCauses(6)
+                .addCauses(7);
+        succeed(accept(Request.newBuilder().setId("whole").setOrigin(origin.setObject("box/a"))), "box/kept");
+        Entry partial = succeed(
+                accept(Request.newBuilder().setId("partial").setOrigin(origin.setObject("box/b"))),
+                "box/kept",
+                "box/lost");
+        votersIndex = REVIVED;
+
+        audit.run();
+        var _ = audit.checked(partial);
+
+        assertThat(Outbox.beside(home.table).events(7, Stage.FAILED, 0))
+                .singleElement()
+                .satisfies(event -> {
+                    assertThat(event)
+                            .extracting(Event::getObject, Event::getVersion, Event::getIsDelete, Event::getCausesList)
+                            .containsExactly("box/b", 3L, true, List.of(6L));
+                    assertThat(event.getFailure().getCode()).isEqualTo("writes_lost");
+                    assertThat(event.getFailure().getWritesList()).containsExactly("box/kept");
+                });
     }
 
     @Test
@@ -104,8 +137,11 @@ class LostWriteAuditTest {
     }
 
     private Entry accept(String id) {
-        return new LedgerTable.Editor(home.table)
-                .add(Entry.newBuilder().setRequest(Request.newBuilder().setId(id)));
+        return accept(Request.newBuilder().setId(id));
+    }
+
+    private Entry accept(Request.Builder request) {
+        return new LedgerTable.Editor(home.table).add(Entry.newBuilder().setRequest(request));
     }
 
     private Entry succeed(String id, String... keys) {

@@ -158,6 +158,16 @@ public final class Outbox extends OutboxView {
         end(subscription, serial, event -> appendFailed(subscription, event, failure));
     }
 
+    /** Lists an event among the failed ones, although its delivery had been completed. */
+    public void failAfterAll(long subscription, Event event, DeliveryFailure failure) {
+        EventQueue.Builder queue = queue(subscription).toBuilder();
+        if (queue.getWalk().getCompleted() > 0) {
+            queue.getWalkBuilder().setCompleted(queue.getWalk().getCompleted() - 1);
+            save(queue);
+        }
+        appendFailed(subscription, event, failure);
+    }
+
     private void end(long subscription, long serial, Consumer<Event> next) {
         move(subscription, Stage.RUNNING, serial, next);
         move(subscription, Stage.PARKED, serial, next);
