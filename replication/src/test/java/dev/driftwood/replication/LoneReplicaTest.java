@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,20 @@ class LoneReplicaTest {
                                 Deadline.after(TestCluster.PATIENCE)))
                 .isInstanceOf(NotApplied.class)
                 .hasMessageContaining("that is damaged");
+    }
+
+    @Test
+    void aMemberThatMissesOneRollCallDoesNotGetARevivalRefused() throws Exception {
+        var calls = new AtomicInteger();
+        node.tap(Revival.ROLL_CALL, (call, caller, real) -> {
+            if (calls.incrementAndGet() == 1) {
+                throw new CallFailed.Refused("it is too busy");
+            }
+            return real.handle(call, caller);
+        });
+
+        assertThat(node.reviveWithin(TestCluster.PATIENCE).steps()).isEmpty();
+        assertThat(calls).hasValueGreaterThan(1);
     }
 
     @Test

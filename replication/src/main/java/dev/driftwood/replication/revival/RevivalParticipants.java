@@ -34,6 +34,9 @@ import java.util.function.Predicate;
 record RevivalParticipants(ClusterMap map, Map<NodeId, Address> present, Set<NodeId> banned) {
     private static final Duration TIMEOUT = BanCheck.LONGEST_UNNOTICED_PAUSE;
 
+    /** A busy node can miss one. An operator who is told that it is silent might give its disk up. */
+    private static final int ROLL_CALLS = 3;
+
     /**
      * @param gone the names, or the whole ids, of the members that an operator has given up
      * @throws IllegalArgumentException if one of them is not missing
@@ -41,6 +44,19 @@ record RevivalParticipants(ClusterMap map, Map<NodeId, Address> present, Set<Nod
      */
     static RevivalParticipants take(Transport transport, MapCache maps, Set<String> gone, Deadline deadline)
             throws NotApplied {
+        for (int calls = 1; ; calls++) {
+            RevivalParticipants answered = attend(transport, maps, deadline);
+            try {
+                return answered.without(gone);
+            } catch (NotApplied silence) {
+                if (calls == ROLL_CALLS || deadline.remaining().compareTo(TIMEOUT.multipliedBy(2)) < 0) {
+                    throw silence;
+                }
+            }
+        }
+    }
+
+    private static RevivalParticipants attend(Transport transport, MapCache maps, Deadline deadline) throws NotApplied {
         // A node that has only just started must not pass for silent.
         var _ = deadline.pause(Transport.REDIAL_PAUSE);
         ClusterMap map;
@@ -60,7 +76,7 @@ record RevivalParticipants(ClusterMap map, Map<NodeId, Address> present, Set<Nod
         var present = new TreeMap<NodeId, Address>();
         replies.forEach((address, reply) -> present.put(NodeId.parse(reply.getNode()), address));
         present.keySet().removeAll(banned);
-        return new RevivalParticipants(maps.current(), present, banned).without(gone);
+        return new RevivalParticipants(maps.current(), present, banned);
     }
 
     Address addressOf(NodeId node) {
