@@ -14,7 +14,7 @@ The shard looked only at its count of sharers. [Entry 2521](2521-a-command-that-
 it is put, so the bytes come again. That mends the earlier objects too.
 
 **What is left.** A leader that has entries to apply, and knows of no damage, skips its trial. If the bytes have then rotted on every holder unnoticed, a put is confirmed and stays unreadable until that content is next sent whole.
-That is the known issue of damage that parity cannot mend.
+`LostContentTest.sharedBytesThatHaveRottedDoNotCountAsKept` shows that applying does not look, and is expected to fail.
 
 **Cost.** One read of the content in a trial, and the bytes twice in 30 s from each node that puts it.
 

@@ -8,6 +8,7 @@ import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,26 @@ class LateChangesTest extends CommitScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRoundThatHasListedDoesNotCommitAfterAReaderHasMissedIt(boolean readsByListing) {
+        Round round = stagedHavingListed();
+
+        write(HIGH, putting("added"));
+        assertThat(readsByListing ? keys(10).contains(LOW.key()) : read(LOW).isPresent())
+                .isFalse();
+
+        assertThat(homes.commit(round)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Reads wait for the commit of a program that has listed", with = "the reader's wait")
+    void aReaderDoesNotWaitForARoundThatHasListed() {
+        stagedHavingListed();
+
+        assertThat(read(LOW)).isEmpty();
+
+        assertThat(elapsed()).as("the reader's wait").isZero();
+    }
+
+    private Round stagedHavingListed() {
         Inputs listed = new Inputs() {
             @Override
             public Map<ObjectName, KeyStamp> oldest() {
@@ -71,12 +92,7 @@ class LateChangesTest extends CommitScenario {
         Round round = homes.open();
         assertThat(commits.prepare(index, deadline()).stage(round, 0, Optional.empty(), deadline()))
                 .isEqualTo(STAGED);
-
-        write(HIGH, putting("added"));
-        assertThat(readsByListing ? keys(10).contains(LOW.key()) : read(LOW).isPresent())
-                .isFalse();
-
-        assertThat(homes.commit(round)).isFalse();
+        return round;
     }
 
     private boolean mustGiveWay(Round round) {

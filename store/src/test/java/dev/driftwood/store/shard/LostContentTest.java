@@ -7,6 +7,7 @@ import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.Shared;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,19 @@ class LostContentTest {
         var _ = DeduplicatedContent.retain(table, hash);
 
         assertThat(table.lastReliedOn()).contains(RowKeys.sharedBytes(SHARED.getSha256()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A busy shard can confirm a put of bytes that have rotted unnoticed",
+            with = "counts as kept")
+    void sharedBytesThatHaveRottedDoNotCountAsKept() {
+        Shared hash = DeduplicatedContent.retain(table, SHARED);
+        table.put(RowKeys.sharedBytes(SHARED.getSha256()), ROT);
+
+        assertThat(DeduplicatedContent.areKept(table, hash))
+                .as("it counts as kept")
+                .isFalse();
     }
 
     private ByteString afterRotAndAnotherPut() {
