@@ -1,4 +1,4 @@
-# The receipts of a home that damage has stopped expire (open)
+# The receipts of a home that damage has stopped expire
 
 **Found by** an outside test of the fix in [entry 2861](2861-a-late-revival-missed-receipts.md).
 
@@ -9,3 +9,5 @@
 **A fix, not yet tried.** Drop a receipt only once its home has answered after the receipt's time was up.
 
 **Test.** None stops a home by damage. `RevivedShardsTest.aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverOldTheCopyIs` shows what expired receipts cost, and is expected to fail.
+
+It was mended in [entry 3060](3060-receipts-wait-for-their-home.md).

@@ -1,4 +1,4 @@
-# Two full disks elect no leader (open)
+# Two full disks elect no leader
 
 **Found by** an outside test of the fix in [entry 2894](2894-room-to-settle-a-doubt.md).
 
@@ -9,3 +9,5 @@
 **A fix, not yet tried.** Draw on it after a while without any leader too.
 
 **Test.** `OutOfRoomTest.andThoughBothOfItHaveNoFreeByte` is expected to fail.
+
+It was mended in [entry 3061](3061-a-full-disk-stands-last.md).

@@ -1,0 +1,24 @@
+# Two full disks elected no leader
+
+**Found by** an outside test, and left open in [entry 2969](2969-two-full-disks-elect-nobody.md).
+
+**Cause.** A full replica stood only once a candidate with a shorter log had asked it. Neither of two full ones asked.
+
+**Fix.** It also stands once it has wanted to for two election timeouts, in which a voter with room would have won. It used to draw on the last ballast for each request, which a node that is alone would now do for ever.
+So it draws only when it has been given a vote.
+
+On three real nodes, a program kept two disks full, the third node was killed, and 60 objects in 16 shards were read. The host was very busy.
+
+| The program tries again every | Read before | Read now |
+|---|---|---|
+| 1 s | not run | 60 |
+| 0.2 s | 0 | 60, for about 1 MiB of each last ballast |
+| 0.02 s | not run | 21 to 57 |
+
+**Left.** In the last row the program often takes the room between the draw and the write. The replica then closes, and each attempt to open it draws again, until the ballast is gone.
+That happened to some replicas before the kill too, but more are now exposed to it, and they stay closed until there is room even if the third node returns. Only files that are allocated beforehand would end that race.
+
+**Tests.** `OutOfRoomTest.andThoughBothOfItHaveNoFreeByte` failed without the fix. It passed by luck if the lead had moved, so it now fills all three disks and stops whichever node leads.
+It and the test of a write in doubt wait as long as other reads do, and no longer 12 s and 6 s: without their fixes, no wait helps.
+
+**Cost.** A leader on a full disk where there was none.
