@@ -34,7 +34,9 @@ class ScriptsOnAClusterTest {
 
     @BeforeAll
     static void start() {
-        LocalCluster nodes = LAB.create(ClusterSpec.of(3, 1).withSetting("placement", "ship"));
+        // Under "ship", a holder that is busy would send its call to another.
+        LocalCluster nodes = LAB.create(ClusterSpec.of(3, 1).withSetting("placement", "pull"));
+        nodes.node("c0").setSetting("placement", "ship");
         nodes.node("c0").setSetting("engine", "jvm");
         nodes.precompileScriptRuntime().start();
         Retrying.untilOk(PATIENCE, () -> nodes.client().createBucket("test"));
