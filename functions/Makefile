@@ -44,6 +44,7 @@ EXTRAS_aom := codecs/no_setjmp/setjmp.h
 EXTRAS_avif := codecs/no_clock.h codecs/single_thread/pthread.h
 EXTRAS_lcms2 := codecs/no_clock.h
 $(foreach program,$(PROGRAMS),$(eval EXTRAS_$(program) := sdk/cc $(wildcard sdk/*.[ch] sdk/include/*)))
+EXTRAS_quickjs := codecs/quickjs_unsigned.h
 EXTRAS_sqlite3 := codecs/sqlite3_on_wasi.h
 EXTRAS_webp := $(wildcard codecs/sse2/*)
 EXTRAS_spng := $(EXTRAS_webp) codecs/png/paeth.h media/io/vectors.h

@@ -17,6 +17,12 @@ dtoa.o: empty/setjmp.h
 empty/setjmp.h:
 	mkdir empty && touch $@
 
+# Its BigInt.asUintN can be negative, and it takes a negative BigInt of smaller magnitude for less than a negative Number.
+MEND_BIGINTS := -e '/^static JSValue js_bigint_asUintN(/i \#include "quickjs_unsigned.h"' \
+  -e '/^static JSValue js_bigint_asUintN(/,/^}/s/return res;/return asIntN ? res : wrap_to_unsigned(ctx, res, bits);/' \
+  -e '/^static int js_bigint_float64_cmp(/,/^}/s/if (f < e)/if ((f < e) != a_sign)/'
+FLAGS += -iquote $(dir $(firstword $(MAKEFILE_LIST)))
+
 # Unlike Emscripten, WASI's C library knows the size of a block, which the garbage collector needs to pace itself.
 wasi_quickjs.c: quickjs.c
-	sed 's/^#elif defined(EMSCRIPTEN)$$/#elif 0/; /^#include <math.h>/a #include <malloc.h>' $< >$@
+	sed $(MEND_BIGINTS) -e 's/^#elif defined(EMSCRIPTEN)$$/#elif 0/; /^#include <math.h>/a #include <malloc.h>' $< >$@

@@ -189,9 +189,10 @@ class JavaScriptTest {
                 """);
     }
 
-    @Test
-    void localeMethodsPrintWhatTheyPrintOnNode() throws IOException {
-        Path script = Scripts.SOURCES.resolve("locales.js");
+    @ParameterizedTest
+    @ValueSource(strings = {"locales.js", "bigints.js"})
+    void localeMethodsAndBigIntsPrintWhatTheyPrintOnNode(String name) throws IOException {
+        Path script = Scripts.SOURCES.resolve(name);
         byte[] expected = Guests.output(new byte[0], "env", "TZ=UTC", "LC_ALL=C.UTF-8", "node", script.toString());
 
         Result result =
