@@ -301,52 +301,72 @@ bool broadcast_seek(container *file, int64_t time) {
   return point.position > 0;
 }
 
-// Of the frames that a cut has left without those that they refer to. They are stored or shown before the first keyframe.
-static int64_t undecodable_length(container *file) {
+typedef struct {
+  int64_t undecodable_length;  // Of the frames that a cut has left without those that they refer to.
+  int64_t time;                // When the first other frame is shown, if that is written.
+} beginning;
+
+static int64_t written_time(container *file, const AVPacket *packet) {
+  return packet->pos < 0 || packet->pts == AV_NOPTS_VALUE || broadcast_has_next_frames_time(file, packet) ? AV_NOPTS_VALUE : packet->pts;
+}
+
+// Frames that cannot be decoded are stored or shown before the first keyframe.
+static beginning find_beginning(container *file) {
+  const AVCodecParameters *codec = file->track->codecpar;
   AVPacket *packet = av_packet_alloc(), *keyframe = av_packet_alloc();
   frame_order order = {0};
   frame_rank keyframes_rank = {0};
-  int64_t length = 0;
+  beginning found = {.time = AV_NOPTS_VALUE};
   broadcast_rewind(file);
-  while (broadcast_read(file, packet)) {
-    if (read_frame_header(file->track->codecpar, packet).is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
+  for (bool is_first = true; broadcast_read(file, packet); is_first = false) {
+    if (read_frame_header(codec, packet).is_predicted && frames_to_recover(codec, packet) < 0) packet->flags &= ~AV_PKT_FLAG_KEY;
     bool follows_keyframe = order.has_keyframe;
     frame_rank rank = frame_order_next(&order, file, packet);
     if (follows_keyframe && !is_shown_before(rank, keyframes_rank)) break;
     if (follows_keyframe != order.has_keyframe) {
       keyframes_rank = rank;
+      found.time = is_first && packet->pos >= 0 ? packet->pts : written_time(file, packet);
       av_packet_move_ref(keyframe, packet);
-    } else if (!follows_keyframe || !is_decodable_from(file->track->codecpar, keyframe, packet)) {
-      length += packet->duration;
+    } else if (follows_keyframe && is_decodable_from(codec, keyframe, packet)) {
+      found.time = FFMIN(found.time, written_time(file, packet));
+    } else {
+      found.undecodable_length += packet->duration;
     }
   }
   av_packet_free(&keyframe);
   frame_order_reset(&order);
   av_packet_free(&packet);
-  return length;
+  return found;
 }
 
-static int64_t longest_sound_ms(const container *file) {
+// From that time of the selected track, or else from each track's own start.
+static int64_t longest_sound_ms(const container *file, int64_t from) {
   int64_t longest = 0;
   for (unsigned i = 0; i < file->demuxer->nb_streams; i++) {
     const AVStream *track = file->demuxer->streams[i];
     if (track->codecpar->codec_type != AVMEDIA_TYPE_AUDIO || track->duration <= 0) continue;
-    longest = FFMAX(longest, av_rescale_q(track->duration, track->time_base, (AVRational){1, 1000}));
+    int64_t late_by = from == AV_NOPTS_VALUE || track->start_time == AV_NOPTS_VALUE ? 0 : track->start_time - from;
+    longest = FFMAX(longest, av_rescale_q(track->duration + late_by, track->time_base, (AVRational){1, 1000}));
   }
   return longest;
 }
 
+// What FFmpeg declares lacks the frames before a track's first time and after its last, and has those that cannot be shown. So frames are
+// counted along their times of decoding. Those lag behind a change of pace, so the times of showing count too, and alone if none is missing.
 broadcast_length broadcast_measure(container *file) {
   require_searchable(file, file->source.size);
-  // What a program stream declares of its video lacks the frames before its first time, and has those that cannot be shown.
-  bool is_counted = container_is(file, "mpeg") && file->track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
-  int64_t length = is_counted ? -undecodable_length(file) : 0;
+  bool is_video = file->track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO, is_counted = is_video && container_is(file, "mpeg");
+  beginning first = is_video ? find_beginning(file) : (beginning){.time = AV_NOPTS_VALUE};
+  int64_t length = -first.undecodable_length, shown_end = first.time;
   broadcast_rewind(file);
   AVPacket *packet = av_packet_alloc();
   frame_count count = {.end = AV_NOPTS_VALUE};
-  bool is_joined = false;
+  bool is_joined = false, lacks_times = false;
   while (broadcast_read(file, packet)) {
+    packet->duration = packet->duration ?: file->frame_length;
     if (packet->dts == AV_NOPTS_VALUE) packet->pos = -1;
+    if (packet->pos >= 0 && packet->pts != AV_NOPTS_VALUE) shown_end = FFMAX(shown_end, packet->pts + packet->duration);
+    lacks_times |= packet->pos < 0 || packet->pts == AV_NOPTS_VALUE;
     if (packet->dts == AV_NOPTS_VALUE || (is_counted && packet->pos < 0)) packet->dts = count.end;
     bool jumps = broadcast_clock_jumps(file, packet);
     is_joined |= jumps;
@@ -355,10 +375,11 @@ broadcast_length broadcast_measure(container *file) {
     count_frame(&count, file, packet, packet->duration);
   }
   av_packet_free(&packet);
-  int64_t measured_ms = av_rescale_q(length - count.excess, file->track->time_base, (AVRational){1, 1000});
+  length -= count.excess;
+  if (first.time != AV_NOPTS_VALUE && !is_joined) length = FFMAX(lacks_times ? length : 0, shown_end - first.time);
+  int64_t measured_ms = av_rescale_q(length, file->track->time_base, (AVRational){1, 1000});
   if (is_joined) return (broadcast_length){measured_ms, true};
-  if (is_counted && measured_ms > 0) return (broadcast_length){.ms = FFMAX(measured_ms, longest_sound_ms(file))};
-  return (broadcast_length){.ms = container_declared_ms(file) ?: measured_ms};
+  return (broadcast_length){.ms = measured_ms > 0 ? FFMAX(measured_ms, longest_sound_ms(file, first.time)) : container_declared_ms(file)};
 }
 
 // Such an encoder names itself in user data, as in "DivX503b1393p".

@@ -5,6 +5,7 @@
 #include "clip/broadcast.h"
 #include "clip/descriptions.h"
 #include "clip/fragments.h"
+#include "clip/frame_order.h"
 #include "clip/joins.h"
 #include "clip/motion_photo.h"
 #include "io/bytes.h"
@@ -151,6 +152,8 @@ void container_select(container *self, AVStream *track) {
   if (container_is(self, "ogg") && track->codecpar->codec_id == AV_CODEC_ID_FLAC) {
     self->demuxer->flags |= AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN;
   }
+  // Matroska gives no time to a frame from before zero. FFmpeg would make one up for a B-frame of the older codecs, which is another's.
+  if (container_is(self, "matroska") && reorders_frames(self) && !numbers_its_frames(track)) self->demuxer->flags |= AVFMT_FLAG_NOFILLIN;
   for (unsigned i = 0; i < self->demuxer->nb_streams; i++) {
     if (self->demuxer->streams[i] != track) self->demuxer->streams[i]->discard = AVDISCARD_ALL;
   }

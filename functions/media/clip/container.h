@@ -26,7 +26,7 @@ typedef struct {
   AVStream *track;  // The one that is being read.
   // For clip/broadcast.h.
   bool is_searched_whole;
-  int64_t frame_length;  // Of the video's first keyframe.
+  int64_t frame_length;  // For packets that state none. It is that of the video's first keyframe, if there is video.
   int64_t latest_dts;
   int64_t sought_position;  // Unless it is 0, packets are dropped until one begins there or later.
   buffer seek_points;

@@ -15,6 +15,11 @@ static inline bool numbers_its_frames(const AVStream *track) {
   return track->codecpar->codec_id == AV_CODEC_ID_H264 || track->codecpar->codec_id == AV_CODEC_ID_HEVC;
 }
 
+static inline bool reorders_frames(const container *file) {
+  const AVCodecDescriptor *codec = avcodec_descriptor_get(file->track->codecpar->codec_id);
+  return codec != NULL && (codec->props & AV_CODEC_PROP_REORDER);
+}
+
 // It starts as all zeros.
 typedef struct {
   AVCodecParserContext *parser;

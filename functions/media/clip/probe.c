@@ -153,6 +153,10 @@ clip_info clip_probe(reader source) {
     info.duration_ms = ogg_chain_ms(&file) ?: info.duration_ms;
     info.duration_is_estimate = true;
   } else if (is_broadcast(&file)) {
+    // FFmpeg leaves the length of AAC's frames to its decoder.
+    if (file.track->codecpar->codec_id == AV_CODEC_ID_AAC && info.sample_rate > 0) {
+      file.frame_length = av_rescale_q(AAC_FRAME_SAMPLES, (AVRational){1, info.sample_rate}, file.track->time_base);
+    }
     info.duration_ms = broadcast_measure(&file).ms;
   } else if (info.duration_ms == 0) {
     info.duration_ms = span_ms(container_measure(&file));

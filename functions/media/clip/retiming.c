@@ -14,6 +14,7 @@ typedef struct {
   AVPacket *packet;  // Until it is taken.
   frame_rank rank;
   int64_t time;   // Of decoding.
+  int64_t shown_at;  // As it is written for this very frame, if that is later than its time of decoding.
   bool is_edited_out;  // An edit list goes by times, so this is about whichever frame is shown in this one's place.
 } stored_frame;
 
@@ -72,16 +73,23 @@ static int64_t time_at(const retiming *self, int64_t index) {
   return av_sat_add64(frame_at(self, known).time, (index - known) * FFMAX(1, self->frame_length));
 }
 
-// Of the frames that wait behind the next one.
-static int count_shown_sooner(const retiming *self) {
+// Of the frames that wait behind this one.
+static int count_shown_sooner(const retiming *self, int64_t index) {
   int count = 0;
-  for (int64_t i = self->taken + 1; i < self->added; i++) count += is_shown_before(frame_at(self, i).rank, frame_at(self, self->taken).rank);
+  for (int64_t i = index + 1; i < self->added; i++) count += is_shown_before(frame_at(self, i).rank, frame_at(self, index).rank);
   return count;
+}
+
+// In the order in which frames are shown.
+static int64_t place_of(const retiming *self, int64_t index) {
+  int64_t place = index + count_shown_sooner(self, index);
+  for (int64_t i = FFMAX(0, index - NEARBY_FRAMES); i < index; i++) place -= is_shown_before(frame_at(self, index).rank, frame_at(self, i).rank);
+  return place;
 }
 
 // Once more frames than the delay wait to be shown after the next one, none can follow that is shown before it.
 bool retiming_needs_packet(const retiming *self) {
-  return !self->has_ended && self->settled - self->taken - count_shown_sooner(self) <= FFMAX(self->delay, USUAL_MOST_DELAY);
+  return !self->has_ended && self->settled - self->taken - count_shown_sooner(self, self->taken) <= FFMAX(self->delay, USUAL_MOST_DELAY);
 }
 
 static _Noreturn void fail_untimed(const retiming *self) { container_fail_corrupt(self->file, "a frame has no time"); }
@@ -104,7 +112,10 @@ static void spread(retiming *self, int64_t first, int64_t end, int64_t end_time)
 }
 
 static void bring_forward(retiming *self, int64_t first, int64_t by) {
-  for (int64_t i = first; i < self->added; i++) self->frames[i % KEPT_FRAMES].time -= by;
+  for (int64_t i = first; i < self->added; i++) {
+    self->frames[i % KEPT_FRAMES].time -= by;
+    self->frames[i % KEPT_FRAMES].shown_at = AV_NOPTS_VALUE;
+  }
 }
 
 // A frame that begins just before a part of an MPEG stream may be given the next frame's time. The following time shows that.
@@ -145,7 +156,9 @@ void retiming_add(retiming *self, AVPacket *packet) {
   }
   if (!self->goes_by_dts || (stated != AV_NOPTS_VALUE && packet->pos >= 0)) settle(self, stated);
   frame_rank rank = frame_order_next(&self->order, self->file, packet);
-  self->frames[self->added++ % KEPT_FRAMES] = (stored_frame){packet, rank, time, packet->flags & AV_PKT_FLAG_DISCARD};
+  bool says_when_shown = self->goes_by_dts && packet->pos >= 0 && packet->dts != AV_NOPTS_VALUE && packet->pts > packet->dts;
+  int64_t shown_at = says_when_shown ? packet->pts : AV_NOPTS_VALUE;
+  self->frames[self->added++ % KEPT_FRAMES] = (stored_frame){packet, rank, time, shown_at, packet->flags & AV_PKT_FLAG_DISCARD};
 }
 
 // A container that knows of the delay says when the first keyframe is shown. Any other has its sound begin without it.
@@ -158,16 +171,25 @@ static int64_t find_lag(const retiming *self, stored_frame first, int64_t shown_
   return first.is_edited_out ? self->delay * self->frame_length : av_sat_sub64(time_at(self, self->taken + self->delay), first.time);
 }
 
+// No packet is decoded while the last frames are shown, so only their own times tell of a pause among them.
+static int64_t least_time_at(const retiming *self, int64_t place) {
+  int64_t least = AV_NOPTS_VALUE, first_place = self->added - self->delay;
+  for (int64_t i = FFMAX(0, self->added - NEARBY_FRAMES); place >= first_place && i < self->added; i++) {
+    int64_t own = place_of(self, i), written = frame_at(self, i).shown_at;
+    if (written == AV_NOPTS_VALUE || own < first_place || own > place) continue;
+    least = FFMAX(least, av_sat_add64(written, (place - own) * FFMAX(1, self->frame_length)));
+  }
+  return least;
+}
+
 AVPacket *retiming_take(retiming *self) {
   if (self->taken == self->added) return NULL;
   stored_frame next = frame_at(self, self->taken);
   if (next.time == AV_NOPTS_VALUE) fail_untimed(self);
-  int64_t place = self->taken + count_shown_sooner(self);
-  for (int64_t i = FFMAX(0, self->taken - NEARBY_FRAMES); i < self->taken; i++) place -= is_shown_before(next.rank, frame_at(self, i).rank);
-  int64_t shown_at = time_at(self, place + self->delay);
+  int64_t place = place_of(self, self->taken), shown_at = time_at(self, place + self->delay);
   AVPacket *packet = next.packet;
   if (self->lag == AV_NOPTS_VALUE && (packet->flags & AV_PKT_FLAG_KEY)) self->lag = find_lag(self, next, shown_at);
-  packet->pts = av_sat_sub64(shown_at, self->lag == AV_NOPTS_VALUE ? 0 : self->lag);
+  packet->pts = FFMAX(av_sat_sub64(shown_at, self->lag == AV_NOPTS_VALUE ? 0 : self->lag), least_time_at(self, place));
   packet->flags = (packet->flags & ~AV_PKT_FLAG_DISCARD) | (frame_at(self, place).is_edited_out ? AV_PKT_FLAG_DISCARD : 0);
   self->taken++;
   return packet;

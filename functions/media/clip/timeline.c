@@ -65,11 +65,6 @@ static bool is_visible(const AVPacket *packet) { return !(packet->flags & AV_PKT
 
 static bool is_keyframe(const AVPacket *packet) { return packet->flags & AV_PKT_FLAG_KEY; }
 
-static bool reorders_frames(const container *file) {
-  enum AVCodecID codec = file->track->codecpar->codec_id;
-  return avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_REORDER;
-}
-
 // Returns NULL at the end. The demuxer announces new codec parameters only once, perhaps on a packet that we drop. So
 // every keyframe that we read carries the current ones.
 static AVPacket *read_stored_packet(timeline *self) {
@@ -78,7 +73,9 @@ static AVPacket *read_stored_packet(timeline *self) {
     av_packet_free(&packet);
     return NULL;
   }
-  if (container_is(self->file, "avi")) packet->pts = packet->dts;
+  // Matroska may hold a track in the manner of AVI, which has only times of decoding.
+  bool lacks_pts = container_is(self->file, "matroska") && !numbers_its_frames(self->file->track) && packet->pts == AV_NOPTS_VALUE;
+  if (container_is(self->file, "avi") || lacks_pts) packet->pts = packet->dts;
   self->lacks_times |= broadcast_is_out_of_step(self->file, packet);
   if (broadcast_clock_jumps(self->file, packet) && self->is_after_keyframe) {
     self->has_clock_jumped = true;

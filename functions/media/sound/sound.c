@@ -42,7 +42,8 @@ struct sound {
   limiter limiter, amplifiers_limiter;
   double gain;  // Or 0.
   SwrContext *converter;
-  int rate, channels, first_block_frames;
+  int rate, channels, first_block_frames;  // All are 0 until the first sound has been decoded.
+  int stump_bytes;
   bool is_lossless, has_sought, has_drifted, is_for_video;
   int64_t origin;                // The timestamp of the first sample.
   int64_t start, position, end;  // Of the excerpt, and of the next frame to give.
@@ -131,13 +132,21 @@ static bool is_after_sound(sound *self) {
   return container_is(&self->file, "mp3") && !read_packet(self);
 }
 
+// An MPEG stream that was split by size begins with the end of a frame, which is passed over as the pictures before a keyframe are.
+static bool is_before_sound(sound *self) {
+  enum { MOST_FRAME_BYTES = 4096 };
+  if (!is_broadcast(&self->file) || self->rate != 0 || self->stump_bytes >= MOST_FRAME_BYTES) return false;
+  self->stump_bytes += self->packet->size;
+  return self->packet->size > 0;
+}
+
 // Decodes the next piece of sound into `decoded`. False at the end.
 static bool decode(sound *self) {
   int status;
   while ((status = avcodec_receive_frame(self->decoder, self->decoded)) == AVERROR(EAGAIN)) {
     bool has_packet = read_packet(self);  // It may replace the decoder.
     status = avcodec_send_packet(self->decoder, has_packet ? self->packet : NULL);
-    if (status < 0) break;
+    if (status < 0 && !is_before_sound(self)) break;
   }
   if (status == AVERROR_EOF || (status < 0 && is_after_sound(self))) return false;
   container_check(&self->file, status);

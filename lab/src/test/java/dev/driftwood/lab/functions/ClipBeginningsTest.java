@@ -92,6 +92,15 @@ class ClipBeginningsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"mpeg2video", "mpeg4"})
+    void aMatroskaPieceLeavesOutTheFramesThatLeadItsKeyframe(String codec) {
+        bench.ffmpeg(MOVING + "-c:v " + codec + " -q 2 -bf 2 -g 12 -sc_threshold 1000000000 whole.mp4");
+        bench.ffmpeg("-ss 1.92 -i whole.mp4 -c copy part.mkv");
+
+        assertShows("part.mkv", "whole.mp4", 48, 0, 1, 2, 3);
+    }
+
+    @ParameterizedTest
     @CsvSource({"mp4, 0", "mkv, 0", "ts, 0", "mkv, 2"})
     void aPieceWithIntraRefreshIsShownOnceItsPictureIsWhole(String container, int bFrames) {
         String whole = "whole." + container;
