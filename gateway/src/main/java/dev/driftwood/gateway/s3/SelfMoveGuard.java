@@ -16,7 +16,9 @@ import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,12 +58,18 @@ public record SelfMoveGuard(ObjectStore store) {
         return Map.of(ATTRIBUTE, clientOf(request, caller));
     }
 
-    /** That is how rclone touches a file, which it may delete next without a look. Its moves keep the time. */
-    static boolean onlyTouches(Request copy, ObjectVersion source) {
+    /**
+     * For a copy that brings its own metadata, whether whole or in parts. A new time is how rclone touches a file, which it may delete
+     * next without a look. Its moves keep the time.
+     */
+    static Map<String, String> admitCopy(
+            Request request, Caller caller, ObjectVersion source, Function<String, Optional<String>> newHeaders)
+            throws RequestFailure {
         String before = source.metadata().user().get(FILE_TIME);
-        return programOf(copy).startsWith("rclone/")
+        boolean onlyTouches = programOf(request).startsWith("rclone/")
                 && before != null
-                && !copy.header(FILE_TIME).orElse(before).equals(before);
+                && !newHeaders.apply(FILE_TIME).orElse(before).equals(before);
+        return onlyTouches ? Map.of() : admitCopy(request, caller);
     }
 
     /** For a delete that names neither a condition nor a version. */

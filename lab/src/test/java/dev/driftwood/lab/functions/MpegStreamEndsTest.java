@@ -17,7 +17,12 @@ class MpegStreamEndsTest extends NumberedClips {
 
     /** The noise makes frames so large that they have times of their own. */
     @ParameterizedTest
-    @CsvSource({"mpeg2video -q:v 2, 90", "mpeg2video" + WITH_B_FRAMES + ", 90", X264 + " -crf 8, 89", X265 + " -crf 8, 89"})
+    @CsvSource({
+        "mpeg2video -q:v 2, 90",
+        "mpeg2video" + WITH_B_FRAMES + ", 90",
+        X264 + " -crf 8, 89",
+        X265 + " -crf 8, 89"
+    })
     void aProgramStreamKeepsAPauseBeforeItsLastFrames(String encoder, int afterPause) {
         bench.ffmpeg(NUMBERED + "-vf \"noise=alls=20:allf=t,select='lt(n,30)*not(eq(n,27))+between(n," + afterPause
                 + ",90)'\" -fps_mode passthrough -c:v " + encoder + " -f vob paused.mpg");
@@ -43,12 +48,14 @@ class MpegStreamEndsTest extends NumberedClips {
     @ParameterizedTest
     @ValueSource(strings = {"ac3", "mp2"})
     void theSoundOfAProgramStreamThatWasSplitBeginsWithItsFirstWholeFrame(String encoder) {
-        bench.ffmpeg(NUMBERED + "-f lavfi -i anoisesrc=d=4:r=48000:seed=1 -c:v mpeg2video -c:a " + encoder + " -f dvd whole");
+        bench.ffmpeg(NUMBERED + "-f lavfi -i anoisesrc=d=4:r=48000:seed=1 -c:v mpeg2video -c:a " + encoder
+                + " -f dvd whole");
         byte[] whole = bench.read("whole");
         bench.write("part", Arrays.copyOfRange(whole, whole.length / 3 / PACK_BYTES * PACK_BYTES, whole.length));
         bench.shell("ffmpeg -nostdin -v quiet -i part -ar 8000 -f u8 samples");
 
-        JsonNode result = bench.run("transcode", "'source': 'b/part', 'output': 'b/out.opus'").result();
+        JsonNode result = bench.run("transcode", "'source': 'b/part', 'output': 'b/out.opus'")
+                .result();
 
         assertThat(result.path("length_ms").asDouble()).isCloseTo(bench.read("samples").length / 8.0, within(2.0));
     }

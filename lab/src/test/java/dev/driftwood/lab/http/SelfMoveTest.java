@@ -138,6 +138,33 @@ class SelfMoveTest {
         assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(status);
     }
 
+    @ParameterizedTest
+    @CsvSource({"rclone/v1.60, 2, 204", "rclone/v1.60, 1, 400", "mover/1.0, 2, 400"})
+    void soItMayAfterACopyInParts(String agent, String time, int status) {
+        String name = "box/large";
+        one.put(name, "bytes", "x-amz-meta-mtime", "1").orThrow();
+        var begun = one.send(
+                "POST",
+                "/" + name + "?uploads",
+                BodyPublishers.noBody(),
+                "x-amz-meta-mtime",
+                time,
+                "x-amz-meta-new",
+                "yes");
+        String upload = "/" + name + "?uploadId=" + elementOf(begun.orThrow().text(), "UploadId");
+        var part = one.send("PUT", upload + "&partNumber=1", BodyPublishers.noBody(), "x-amz-copy-source", name);
+        String parts =
+                "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                        .formatted(elementOf(part.orThrow().text(), "ETag"));
+        one.send("POST", upload, BodyPublishers.ofString(parts), AGENT, agent).orThrow();
+
+        assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(status);
+    }
+
+    private static String elementOf(String xml, String name) {
+        return xml.split("</?" + name + ">", -1)[1];
+    }
+
     @Test
     void aClientThatHasUsedItsNewMetadataMayDelete() {
         copyOntoItself("box/read", MOVER);
