@@ -58,10 +58,13 @@ final class TestCluster implements AutoCloseable {
     private static final int FIRST_BYSTANDER = 1000;
     private static final long MEMORY_BYTES = 32 << 20;
 
-    /** Loopback addresses of its own, so that a stopped node's port is still free when it starts again. */
+    /**
+     * Loopback addresses of its own, so that a stopped node's port is still free when it starts again. They are below those of labs,
+     * which cut and route theirs on all ports.
+     */
     private final String subnet = "127.%d.%d."
             .formatted(
-                    ThreadLocalRandom.current().nextInt(1, 250),
+                    ThreadLocalRandom.current().nextInt(1, 16),
                     ThreadLocalRandom.current().nextInt(250));
 
     private final List<Node> nodes = new ArrayList<>();
