@@ -98,6 +98,9 @@ class OldDisksTest {
             node.start();
             cluster.runUntil(node.groups()::isReady);
             cluster.node(2).stop();
+            assertThat(cluster.node(0).length())
+                    .as("a read with the new majority")
+                    .isOne();
             cluster.node(0).append("second");
             node.stop();
 

@@ -55,7 +55,7 @@ class RevivalTest {
             leader.append("kept");
             survivor.stop();
             third.start();
-            leader.append("lost");
+            leader.save("lost");
             cluster.close();
             survivor.start();
 
