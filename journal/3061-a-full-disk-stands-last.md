@@ -19,6 +19,7 @@ On three real nodes, a program kept two disks full, the third node was killed, a
 That happened to some replicas before the kill too, but more are now exposed to it, and they stay closed until there is room even if the third node returns. Only files that are allocated beforehand would end that race.
 
 **Tests.** `OutOfRoomTest.andThoughBothOfItHaveNoFreeByte` failed without the fix. It passed by luck if the lead had moved, so it now fills all three disks and stops whichever node leads.
-It and the test of a write in doubt wait as long as other reads do, and no longer 12 s and 6 s: without their fixes, no wait helps.
+Its limit of 12 s, and the 6 s of the test of a write in doubt, were first raised to a minute. A review found that less strict, so they are back:
+at a load average above 250, the slowest of 12 and of 30 runs took 4.5 s and 2.4 s.
 
 **Cost.** A leader on a full disk where there was none.
