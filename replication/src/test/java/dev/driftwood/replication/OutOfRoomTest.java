@@ -244,7 +244,8 @@ class OutOfRoomTest {
             cluster.node(1).stop();
             cluster.node(1).start();
 
-            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG)).isEqualTo("saved,more");
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .isEqualTo("saved,more");
         }
     }
 
@@ -264,7 +265,8 @@ class OutOfRoomTest {
             nodes.remove(leader);
 
             for (Node node : nodes) {
-                assertThat(node.query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2))).isEqualTo("saved");
+                assertThat(node.query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2)))
+                        .isEqualTo("saved");
             }
         }
     }

@@ -138,7 +138,7 @@ public final class ShardClient {
     /**
      * The same for some shards. Returns those that did not confirm it in time.
      *
-     * @param behindIt is given each range once that is fenced. The range counts as missed if that finds the store unavailable
+     * @param behindIt is given each range once that is fenced. The range counts as missed if that throws a {@code StoreException}
      */
     public List<HashRange> tryToFence(
             List<HashRange> shards, SegmentRevision least, Consumer<HashRange> behindIt, Deadline deadline) {
@@ -150,7 +150,7 @@ public final class ShardClient {
                     left = range.above(fence(new KeyHash(left.get().first()), least, deadline));
                 }
                 behindIt.accept(range);
-            } catch (StoreException.Unavailable _) {
+            } catch (StoreException _) {
                 missed.add(range);
             }
         });
