@@ -27,6 +27,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.StagedRowConflicts;
+import dev.driftwood.store.turn.TurnRequests;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.KeyRows;
@@ -52,6 +53,8 @@ import java.util.function.Supplier;
  * deadlines on the real clock, so it makes its own.
  */
 final class SimulatedStore implements ObjectCalls {
+    private static final Duration WAIT_BEFORE_SHEDDING = Duration.ofMillis(500);
+
     private final Simulation world;
     private final Executor tasks;
     private final Commits commits;
@@ -134,7 +137,15 @@ final class SimulatedStore implements ObjectCalls {
             noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
             return found;
         };
-        return world.turns.take(name, turn, lookAsWriter).map(key -> KeyState.of(name, key));
+        TurnRequests.Leader<Located> leader = ifShed -> {
+            if (world.shareOfTurnsShed > 0 && world.random.nextDouble() < world.shareOfTurnsShed) {
+                world.time.sleep(WAIT_BEFORE_SHEDDING);
+                ifShed.run();
+                return Optional.empty();
+            }
+            return Optional.of(world.turns.take(name, turn, lookAsWriter));
+        };
+        return TurnRequests.ask(turn, leader, () -> look(name), world.time).map(key -> KeyState.of(name, key));
     }
 
     @Override

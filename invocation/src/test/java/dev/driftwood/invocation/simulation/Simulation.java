@@ -49,6 +49,9 @@ abstract class Simulation {
     /** The most by which busy nodes delay an attempt's reports to its gateway. */
     Duration reportDelay = Duration.ZERO;
 
+    /** Of the requests for a turn, by leaders that are swamped. */
+    double shareOfTurnsShed;
+
     /** A gateway does so only for an id that a client can send again. Nothing but the bound on a deadly function may rely on it. */
     boolean countsEarlyRuns;
 

@@ -22,6 +22,7 @@ final class SlowCommits extends Simulation {
      * @param sharedKeys how many keys the calls choose theirs from, or 0 if each has its own
      * @param turn the most that a function computes between two effects
      * @param slowShards of the eight
+     * @param shed the share of the requests for a turn that leaders shed
      */
     record Load(
             int keysOfEach,
@@ -30,7 +31,8 @@ final class SlowCommits extends Simulation {
             int slowShards,
             Duration turn,
             Duration reportDelay,
-            List<String> kinds) {
+            List<String> kinds,
+            double shed) {
         /** Each call reads and then replaces its keys. */
         Load(int keysOfEach, int sharedKeys, Duration commit) {
             this(
@@ -40,30 +42,35 @@ final class SlowCommits extends Simulation {
                     8,
                     Duration.ofMillis(5),
                     Duration.ZERO,
-                    List.of(ScriptedFunction.UPDATES));
+                    List.of(ScriptedFunction.UPDATES),
+                    0);
         }
 
         Load inShards(int slow) {
-            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kinds);
+            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kinds, shed);
         }
 
         Load computingFor(Duration most) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kinds);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kinds, shed);
         }
 
         Load reportingLateBy(Duration most) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kinds);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kinds, shed);
         }
 
         /** Their commits take every path. */
         Load ofAnyFunctions() {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, List.of(""));
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, List.of(""), shed);
         }
 
         /** Every other call only appends blindly, and so takes no turn. */
         Load amongBlindAppends() {
             List<String> both = List.of(ScriptedFunction.UPDATES, ScriptedFunction.LOGS);
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, both);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, both, shed);
+        }
+
+        Load withTurnsShed(double share) {
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, kinds, share);
         }
 
         String idOf(int call) {
@@ -88,6 +95,7 @@ final class SlowCommits extends Simulation {
         super(seed, Workload.HELD_BACK, Sabotage.NONE, 4, 8);
         this.load = load;
         reportDelay = load.reportDelay();
+        shareOfTurnsShed = load.shed();
     }
 
     /** Counting an early run takes a slow command too, so each seed runs with it and without. */

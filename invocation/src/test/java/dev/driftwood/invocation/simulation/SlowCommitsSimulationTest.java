@@ -78,6 +78,11 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
+    void orTheirLeaderShedsManyRequestsForTurns() {
+        assertThatTheKeysServeAndNoneFails(new Load(1, 1, Duration.ofMillis(500)).withTurnsShed(0.4));
+    }
+
+    @Test
     @ExpectedToFail(issue = "Calls that contend for the same keys can be accepted and then fail", with = "failed calls")
     void orTheyComputeForSecondsBeforeTheyQueue() {
         assertThatTheKeysServeAndNoneFails(new Load(2, 3, Duration.ofMillis(200)).computingFor(Duration.ofSeconds(2)));

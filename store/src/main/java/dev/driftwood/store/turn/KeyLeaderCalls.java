@@ -54,20 +54,29 @@ public record KeyLeaderCalls(Transport transport, Groups groups, ShardClient sha
 
     <Q extends MessageLite, R extends MessageLite> Optional<R> call(
             ObjectName name, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        return call(name, rpc, request, deadline, () -> {});
+    }
+
+    /** @param ifShed runs if a leader was too busy to look at the request */
+    <Q extends MessageLite, R extends MessageLite> Optional<R> call(
+            ObjectName name, Rpc<Q, R> rpc, Q request, Deadline deadline, Runnable ifShed) {
         ShardId shard = shards.of(name.hash());
         Optional<NodeId> known = groups.leader(shard);
-        return known.flatMap(leader -> callAt(leader, rpc, request, deadline))
+        return known.flatMap(leader -> callAt(leader, rpc, request, deadline, ifShed))
                 .or(() -> groups.askForLeader(shard, deadline.atMost(TurnService.LOOK_PATIENCE))
                         .filter(leader -> !known.equals(Optional.of(leader)))
-                        .flatMap(leader -> callAt(leader, rpc, request, deadline)));
+                        .flatMap(leader -> callAt(leader, rpc, request, deadline, ifShed)));
     }
 
     private <Q extends MessageLite, R extends MessageLite> Optional<R> callAt(
-            NodeId leader, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+            NodeId leader, Rpc<Q, R> rpc, Q request, Deadline deadline, Runnable ifShed) {
         try {
             return Optional.of(transport.call(leader, rpc, request, deadline));
         } catch (CallFailed failure) {
             log.debug("{} failed at {}: {}", rpc.name(), leader, failure.getMessage());
+            if (failure instanceof CallFailed.Refused refusal && refusal.isBusy()) {
+                ifShed.run();
+            }
             return Optional.empty();
         }
     }

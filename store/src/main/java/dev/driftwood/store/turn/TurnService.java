@@ -154,10 +154,6 @@ public final class TurnService {
                 .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
     }
 
-    /**
-     * If no leader answers, a plain look-up waits for the election, or throws. The caller goes ahead without a turn only if the new
-     * leader does not answer either, or all who were waiting would go ahead at once, and all but one of them in vain.
-     */
     private <Q extends MessageLite, T> TurnAnswer<T> ask(
             ObjectName name,
             KeyTurn turn,
@@ -165,18 +161,12 @@ public final class TurnService {
             Q request,
             Function<TurnReply, T> decode,
             Supplier<T> lookUp) {
-        Supplier<Optional<TurnAnswer<T>>> call = () -> leaders.call(
-                        name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)))
+        TurnRequests.Leader<T> leader = ifShed -> leaders.call(
+                        name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)), ifShed)
                 .map(reply -> reply.hasIsNext()
                         ? new TurnAnswer.Queued<>(reply.getIsNext())
                         : new TurnAnswer.Granted<>(decode.apply(reply)));
-        return call.get().orElseGet(() -> {
-            if (turn.holdsOthers()) {
-                return new TurnAnswer.Queued<>(false);
-            }
-            T withoutATurn = lookUp.get();
-            return call.get().orElseGet(() -> new TurnAnswer.Granted<>(withoutATurn));
-        });
+        return TurnRequests.ask(turn, leader, lookUp, clock);
     }
 
     private static TurnRequest requestFor(ObjectName name, KeyTurn turn) {
