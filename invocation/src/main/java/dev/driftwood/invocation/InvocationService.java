@@ -24,6 +24,7 @@ import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RevivedHomeSurvey;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
@@ -276,6 +277,7 @@ public final class InvocationService implements AutoCloseable {
                         statistics,
                         tracing,
                         new SpeculationBudget(),
+                        new SecondSends(homes, clock),
                         clock),
                 new ResendThrottle(
                         slowStart::isCold,

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
@@ -33,6 +34,7 @@ record Submitter(
         InvocationStatistics statistics,
         Tracing tracing,
         SpeculationBudget speculation,
+        SecondSends secondSends,
         MonotonicClock clock) {
     /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
     private static final Duration FIRST_ASK_WHEN_JOINED = Duration.ofMillis(10);
@@ -128,7 +130,7 @@ record Submitter(
         // The breaker is asked first, since that is also what makes it probe the shards that no call has met.
         return permit.knownObstacle().isEmpty()
                 && (breaker.isAnyOpen() || isWorthStartingEarly(permit, wait) || mayHaveToBeRefused(permit.request()))
-                && (!permit.mayBeAResend() || send.countEarlyRun());
+                && (!permit.mayBeAResend() || secondSends.countEarlyRun(send, isHeldBack(permit.request())));
     }
 
     private static boolean waitsForTheEnd(Duration wait) {
@@ -145,10 +147,12 @@ record Submitter(
      * refused.
      */
     private boolean mayHaveToBeRefused(Request request) {
+        return breaker.waitsForSlowDisk(InvocationIds.homeOf(request.getId())) || isHeldBack(request);
+    }
+
+    private boolean isHeldBack(Request request) {
         String code = request.getCode().getHash();
-        return breaker.waitsForSlowDisk(InvocationIds.homeOf(request.getId()))
-                || host.isCrowdedBy(code)
-                || host.hasRivals(code);
+        return host.isCrowdedBy(code) || host.hasRivals(code);
     }
 
     private void startThenAccept(PendingSubmission send, Duration wait, Deadline overdueAt) throws HomeUnreachable {

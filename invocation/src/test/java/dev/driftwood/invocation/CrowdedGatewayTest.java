@@ -10,8 +10,10 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.MemoryHome;
 import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.CompletionNotifier;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,27 +79,29 @@ class CrowdedGatewayTest {
 
     /** A run of the id has left no word, and may have killed its node. */
     @Test
-    void butAResendOfAnIdThatHasRunEarlyIsAcceptedBeforeItRunsAgain(@TempDir Path folder) throws Exception {
+    void soIsAResendOfAnIdThatHasRunEarlyUntilAtLastItIsAcceptedBeforeItRunsAgain(@TempDir Path folder)
+            throws Exception {
         Request.Builder send = Request.newBuilder().setId("id").setGateway(LoneTransport.SELF.toString());
         assertThat(new PendingSubmission(homes, send.setSeed(1).build(), () -> Duration.ZERO).countEarlyRun())
                 .isTrue();
         var memory = new Budget("functions", 1 << 20);
         try (Transport transport = LoneTransport.open();
                 var guestMemoryPool = new GuestMemoryPool(memory, new SpillFolder(folder, 0), pool);
-                var resend = new SendAdmission.Permit(
-                        send.setSeed(2).build(),
-                        0,
-                        false,
-                        true,
-                        Optional.empty(),
-                        memory.tryTake(1).orElseThrow())) {
+                Budget.Lease place = memory.tryTake(1).orElseThrow()) {
             crowd(guestMemoryPool);
+            var clock = new VirtualClock(0);
+            Submitter submitter = crowdedSubmitter(transport, guestMemoryPool, clock);
+            LongFunction<SendAdmission.Permit> resend = seed -> new SendAdmission.Permit(
+                    send.setSeed(seed).build(), clock.nanos(), false, true, Optional.empty(), place);
 
-            var _ = crowdedSubmitter(transport, guestMemoryPool, new VirtualClock(0))
-                    .submit(resend, Duration.ZERO);
+            assertThat(submitter.submit(resend.apply(2), Duration.ZERO)).isInstanceOf(Submitter.Result.Withdrawn.class);
+            assertThat(homes.find("id")).isEmpty();
+
+            clock.sleep(InvocationDeadline.PROMISED_ANSWER);
+            var _ = submitter.submit(resend.apply(3), Duration.ZERO);
 
             assertThat(homes.find("id").map(entry -> entry.getRequest().getSeed()))
-                    .contains(2L);
+                    .contains(3L);
         } finally {
             end.complete(Step.Abandoned.CANCELLED);
         }
@@ -148,6 +153,7 @@ class CrowdedGatewayTest {
                 null,
                 Tracing.OFF,
                 new SpeculationBudget(),
+                new SecondSends(homes, clock),
                 clock);
     }
 

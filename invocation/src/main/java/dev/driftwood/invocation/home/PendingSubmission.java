@@ -60,6 +60,9 @@ public final class PendingSubmission {
     /** Only a send that started early is so old when it is accepted. */
     private static final Duration UNDER_WAY_AFTER = Duration.ofMillis(400);
 
+    static final Blocked HELD_BACK =
+            Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build();
+
     private enum Asker {
         ATTEMPT,
         GATEWAY
@@ -200,12 +203,7 @@ public final class PendingSubmission {
     private boolean deferOrRefuse(Asker asker) {
         Duration now = age.get();
         if (isProposed.get() || now.compareTo(refusedAtAge) >= 0) {
-            withdraw(
-                    Blocked.newBuilder()
-                            .setIsOverloaded(true)
-                            .setWasHeldBack(true)
-                            .build(),
-                    asker);
+            withdraw(HELD_BACK, asker);
             return false;
         }
         deferredUntilAge = now.plus(DEFERRAL);

@@ -105,7 +105,7 @@ public final class ContestedFunctions {
     }
 
     /** Whether one of its calls has lately been late at a key. Any thread may ask. */
-    boolean hasRivals(String code) {
+    public boolean hasRivals(String code) {
         return lastLateAt.containsKey(code);
     }
 

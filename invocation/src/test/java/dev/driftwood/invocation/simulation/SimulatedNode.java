@@ -24,6 +24,7 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
@@ -80,6 +81,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final ShardCircuitBreaker breaker;
     private final UnavailableShardRefusals blockedSends;
     private final HomeClient homes;
+    private final SecondSends secondSends;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
@@ -115,6 +117,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 world.network::believedShardOf,
                 new Budget("entries", Integer.MAX_VALUE),
                 world.time);
+        secondSends = new SecondSends(homes, world.time);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
@@ -222,7 +225,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
-            } else if (!wouldStartEarly() || (world.countsEarlyRuns && !send.countEarlyRun())) {
+            } else if (!wouldStartEarly()
+                    || (world.countsEarlyRuns && !secondSends.countEarlyRun(send, isHeldBack(request)))) {
                 send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else if (world.workload == Workload.HELD_BACK) {
                 startThenAccept(send);
@@ -241,6 +245,11 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             var _ = breaker.probe(home);
             return !e.mayApply();
         }
+    }
+
+    private boolean isHeldBack(Request request) {
+        String code = request.getCode().getHash();
+        return contested.isContested(code) || contested.hasRivals(code);
     }
 
     private boolean wouldStartEarly() {

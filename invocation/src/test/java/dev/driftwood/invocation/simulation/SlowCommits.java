@@ -32,7 +32,8 @@ final class SlowCommits extends Simulation {
             Duration turn,
             Duration reportDelay,
             List<String> kinds,
-            double shed) {
+            double shed,
+            int sendsOfEach) {
         /** Each call reads and then replaces its keys. */
         Load(int keysOfEach, int sharedKeys, Duration commit) {
             this(
@@ -43,34 +44,41 @@ final class SlowCommits extends Simulation {
                     Duration.ofMillis(5),
                     Duration.ZERO,
                     List.of(ScriptedFunction.UPDATES),
-                    0);
+                    0,
+                    1);
         }
 
         Load inShards(int slow) {
-            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kinds, shed);
+            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kinds, shed, sendsOfEach);
         }
 
         Load computingFor(Duration most) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kinds, shed);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kinds, shed, sendsOfEach);
         }
 
         Load reportingLateBy(Duration most) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kinds, shed);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kinds, shed, sendsOfEach);
         }
 
         /** Their commits take every path. */
         Load ofAnyFunctions() {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, List.of(""), shed);
+            return new Load(
+                    keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, List.of(""), shed, sendsOfEach);
         }
 
         /** Every other call only appends blindly, and so takes no turn. */
         Load amongBlindAppends() {
             List<String> both = List.of(ScriptedFunction.UPDATES, ScriptedFunction.LOGS);
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, both, shed);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, both, shed, sendsOfEach);
         }
 
         Load withTurnsShed(double share) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, kinds, share);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, kinds, share, sendsOfEach);
+        }
+
+        /** At once, through any gateways. */
+        Load sentTwice() {
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, kinds, shed, 2);
         }
 
         String idOf(int call) {
@@ -134,15 +142,19 @@ final class SlowCommits extends Simulation {
                 .toList();
         keys.forEach(tables::create);
         IntStream.range(0, CALLS)
-                .forEach(call -> time.after(
-                        GAP.multipliedBy(call),
-                        () -> anyNode().send(request(load.idOf(call), keysOf(call, keys)), () -> {})));
+                .forEach(call -> time.after(GAP.multipliedBy(call), () -> send(call, keysOf(call, keys))));
         time.after(
                 ONSET,
                 () -> network.commitIn(shard -> shard.value() <= load.slowShards() ? load.commit() : Duration.ZERO));
         tick();
         time.run(LENGTH.multipliedBy(2));
         return checkPromises(record::endedAt);
+    }
+
+    private void send(int call, List<String> keys) {
+        for (int sends = 0; sends < load.sendsOfEach(); sends++) {
+            anyNode().send(request(load.idOf(call), keys), () -> {});
+        }
     }
 
     private List<String> keysOf(int call, List<String> keys) {

@@ -78,6 +78,11 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
+    void orTheirClientsSendThemTwiceAtOnce() {
+        assertThatTheKeysServeAndNoneFails(new Load(2, 3, Duration.ofMillis(200)).sentTwice());
+    }
+
+    @Test
     void orTheirLeaderShedsManyRequestsForTurns() {
         assertThatTheKeysServeAndNoneFails(new Load(1, 1, Duration.ofMillis(500)).withTurnsShed(0.4));
     }
