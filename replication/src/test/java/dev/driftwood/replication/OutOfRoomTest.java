@@ -334,6 +334,9 @@ class OutOfRoomTest {
             cluster.node(2).start();
             cluster.node(1).stop();
             cluster.node(1).start();
+            assertThat(cluster.node(0).length())
+                    .as("a read once a majority is back")
+                    .isEqualTo(2);
             assertThat(cluster.node(0).append("most")).isEqualTo(3);
             unmountAll();
 
