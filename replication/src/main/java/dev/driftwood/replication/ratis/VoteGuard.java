@@ -1,6 +1,7 @@
 package dev.driftwood.replication.ratis;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.replication.CommittedMembers;
@@ -30,7 +31,6 @@ public final class VoteGuard {
 
     private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
     private static final Duration LONGEST_FLUSH_POLL = Duration.ofMillis(20);
-    private static final Duration TURN_OF_VOTERS_WITH_ROOM = RatisSettings.LONGEST_ELECTION_TIMEOUT.multipliedBy(2);
 
     private final ReplicaHost host;
     private final RaftServer.Division division;
@@ -44,8 +44,7 @@ public final class VoteGuard {
     /** Where its log ended when a candidate last had a shorter one. */
     private volatile LogPosition aheadAt = LogPosition.NONE;
 
-    /** It begins when this replica first wants to stand since it last led or followed. */
-    private volatile Optional<Deadline> turnOfOthers = Optional.empty();
+    private final TurnOfRoomyVoters turnOfOthers = new TurnOfRoomyVoters(MonotonicClock.SYSTEM);
 
     VoteGuard(
             ReplicaHost host,
@@ -84,11 +83,10 @@ public final class VoteGuard {
 
     /** Whether it could write a leader's first entry. It counts on the last of the room only if no other seems able to win. */
     boolean hasRoomToLead() {
-        Deadline othersTurn = turnOfOthers.orElseGet(() -> Deadline.after(TURN_OF_VOTERS_WITH_ROOM));
-        turnOfOthers = Optional.of(othersTurn);
+        boolean isOwnTurn = turnOfOthers.hasPassed(
+                state.context().roster().voters().stream().anyMatch(host.liveness()::isSuspect));
         return host.reserve().hasRoomToLead()
-                || ((aheadAt.equals(end()) || othersTurn.hasPassed())
-                        && host.reserve().hasBallastToDraw());
+                || ((aheadAt.equals(end()) || isOwnTurn) && host.reserve().hasBallastToDraw());
     }
 
     /** Makes that room once it has a vote, so that elections which cannot be won use up none. */
@@ -194,7 +192,7 @@ public final class VoteGuard {
             }
             // A late copy of an earlier append takes nothing back.
             acknowledged = acknowledged.orLater(new LogPosition(term, index));
-            turnOfOthers = Optional.empty();
+            turnOfOthers.noteLeader();
             promise.setAcknowledged(index);
             if (entry != null) {
                 promise.setHeldTerm(entry.getTerm()).setHeldIndex(index);

@@ -1,0 +1,27 @@
+package dev.driftwood.replication.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.VirtualClock;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class TurnOfRoomyVotersTest {
+    private final VirtualClock clock = new VirtualClock(0);
+    private final TurnOfRoomyVoters turn = new TurnOfRoomyVoters(clock);
+
+    @Test
+    void aFullDiskStandsSoonOnlyIfAVoterIsSilent() {
+        assertThat(turn.hasPassed(true)).isFalse();
+
+        clock.sleep(Duration.ofSeconds(10));
+        assertThat(turn.hasPassed(false)).isFalse();
+        assertThat(turn.hasPassed(true)).isTrue();
+
+        clock.sleep(Duration.ofSeconds(20));
+        assertThat(turn.hasPassed(false)).isTrue();
+
+        turn.noteLeader();
+        assertThat(turn.hasPassed(true)).isFalse();
+    }
+}
