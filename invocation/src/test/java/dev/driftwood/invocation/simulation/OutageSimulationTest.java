@@ -97,7 +97,11 @@ class OutageSimulationTest {
     @ParameterizedTest
     @ValueSource(longs = {77_001_218, 77_003_592})
     void whatHasWaitedForAShardDoesNotMakeOtherCallsLateWhenItReturns(long first) {
-        Seeds.forEach(first, 1, seed -> runContested(seed, new LongOutage(seed, Sabotage.NONE)));
+        for (boolean countsEarlyRuns : List.of(false, true)) {
+            var outage = new LongOutage(first, Sabotage.NONE);
+            outage.countsEarlyRuns = countsEarlyRuns;
+            Seeds.forEach(first, 1, seed -> runContested(seed, outage));
+        }
     }
 
     @Test

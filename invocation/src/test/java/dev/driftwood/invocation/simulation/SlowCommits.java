@@ -106,16 +106,13 @@ final class SlowCommits extends Simulation {
         shareOfTurnsShed = load.shed();
     }
 
-    /** Counting an early run takes a slow command too, so each seed runs with it and without. */
-    static Tally tally(int seeds, Load load) {
+    static Tally tally(int seeds, Load load, boolean countsEarlyRuns) {
         List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
-        for (boolean countsEarlyRuns : List.of(false, true)) {
-            Seeds.forEach(Seeds.FIRST, seeds, seed -> {
-                var simulation = new SlowCommits(seed, load);
-                simulation.countsEarlyRuns = countsEarlyRuns;
-                tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
-            });
-        }
+        Seeds.forEach(Seeds.FIRST, seeds, seed -> {
+            var simulation = new SlowCommits(seed, load);
+            simulation.countsEarlyRuns = countsEarlyRuns;
+            tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
+        });
         return tallies.stream().reduce(Tally::plus).orElseThrow();
     }
 

@@ -6,6 +6,7 @@ import dev.driftwood.invocation.simulation.SlowCommits.Load;
 import dev.driftwood.invocation.simulation.SlowCommits.Tally;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,38 +18,33 @@ class SlowCommitsSimulationTest {
     @ParameterizedTest
     @CsvSource({"1, 0, 2000", "3, 0, 2000", "2, 3, 0"})
     void belowCapacityEveryCallSucceeds(int keysOfEach, int sharedKeys, int commitMillis) {
-        Tally tally = run(new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)));
-
-        assertThat(tally.succeeded()).isEqualTo(tally.sent());
+        for (Tally tally : run(new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)))) {
+            assertThat(tally.succeeded()).isEqualTo(tally.sent());
+        }
     }
 
     @ParameterizedTest
     @CsvSource({"1, 5, 8", "1, 7, 8", "3, 4, 8", "3, 5, 8", "1, 7, 2", "3, 7, 2"})
     void everyOutcomeIsOnTimeWhenCommitsTurnSlow(int keys, int commitSeconds, int slowShards) {
-        assertThat(run(new Load(keys, 0, Duration.ofSeconds(commitSeconds)).inShards(slowShards))
-                        .late())
-                .isZero();
+        assertThatNoneIsLate(new Load(keys, 0, Duration.ofSeconds(commitSeconds)).inShards(slowShards));
     }
 
     @Test
     void onEveryPathOfACommit() {
-        assertThat(run(new Load(3, 0, Duration.ofSeconds(5)).ofAnyFunctions()).late())
-                .isZero();
+        assertThatNoneIsLate(new Load(3, 0, Duration.ofSeconds(5)).ofAnyFunctions());
     }
 
     @Test
     @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "late outcomes")
     void evenIfARoundIsDecidedJustAsTheyBeginToTakeSixSeconds() {
-        assertThat(run(new Load(3, 0, Duration.ofSeconds(6))).late())
-                .as("late outcomes")
-                .isZero();
+        assertThatNoneIsLate(new Load(3, 0, Duration.ofSeconds(6)));
     }
 
     @Test
     void aCallOfOneKeyWaitsForCommandsThatOutlastItsPatienceWithASilentShard() {
-        Tally tally = run(new Load(1, 0, Duration.ofSeconds(4)));
-
-        assertThat(100 * tally.succeeded()).isGreaterThanOrEqualTo(99 * tally.accepted());
+        for (Tally tally : run(new Load(1, 0, Duration.ofSeconds(4)))) {
+            assertThat(100 * tally.succeeded()).isGreaterThanOrEqualTo(99 * tally.accepted());
+        }
     }
 
     @ParameterizedTest
@@ -95,16 +91,21 @@ class SlowCommitsSimulationTest {
 
     /** A sixth of the calls come before the commits turn slow. */
     private static void assertThatTheKeysServeAndNoneFails(Load load) {
-        Tally tally = run(load);
+        List<Tally> tallies = run(load);
 
-        assertThat(tally.late()).isZero();
-        assertThat(tally.failed()).as("failed calls").isZero();
-        assertThat(tally.succeeded()).isGreaterThan(tally.sent() / 4);
+        tallies.forEach(tally -> assertThat(tally.late()).isZero());
+        tallies.forEach(tally -> assertThat(tally.failed()).as("failed calls").isZero());
+        tallies.forEach(tally -> assertThat(tally.succeeded()).isGreaterThan(tally.sent() / 4));
     }
 
-    private static Tally run(Load load) {
-        Tally tally = SlowCommits.tally(SEEDS, load);
-        System.out.println(load + ": " + tally);
-        return tally;
+    private static void assertThatNoneIsLate(Load load) {
+        run(load).forEach(tally -> assertThat(tally.late()).as("late outcomes").isZero());
+    }
+
+    /** Counting an early run takes a slow command too, so the calls are tallied without that and with it. */
+    private static List<Tally> run(Load load) {
+        List<Tally> tallies = List.of(SlowCommits.tally(SEEDS, load, false), SlowCommits.tally(SEEDS, load, true));
+        System.out.println(load + ": " + tallies);
+        return tallies;
     }
 }
