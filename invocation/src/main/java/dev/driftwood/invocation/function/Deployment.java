@@ -96,7 +96,7 @@ public final class Deployment {
         try {
             return buildAndTakeOver(progress);
         } finally {
-            FirstDeployments.end(services.catalog(), name(), draft.getVersion());
+            FirstDeployments.end(services.catalog(), name(), draft.getVersion(), deadline.clock());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.function;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.AwaitedVersions;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection;
@@ -53,7 +54,7 @@ final class FirstDeployments {
     }
 
     /** For a deployment that is over, however it has ended. It costs nothing unless a note is left. */
-    static void end(Catalog catalog, String name, long version) {
+    static void end(Catalog catalog, String name, long version, MonotonicClock clock) {
         if (catalog.lastKnown()
                 .get(NOTES, name)
                 .filter(notes -> notes.value().getVersionsList().contains(version))
@@ -62,7 +63,8 @@ final class FirstDeployments {
         }
         try {
             catalog.change(
-                    Deadline.after(PATIENCE), transaction -> forget(transaction, name, other -> other == version));
+                    Deadline.after(clock, PATIENCE),
+                    transaction -> forget(transaction, name, other -> other == version));
         } catch (StoreException e) {
             log.debug("The note of a deployment of {} is left to be collected later", name, e);
         }

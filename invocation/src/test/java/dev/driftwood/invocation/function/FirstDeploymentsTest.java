@@ -3,6 +3,7 @@ package dev.driftwood.invocation.function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.store.catalog.Catalog;
 import java.time.Duration;
@@ -15,7 +16,7 @@ class FirstDeploymentsTest {
     @Test
     void aDeletionThatStopsOneHasFoundSomethingEvenIfALaterOneHasFailed() {
         var _ = begin();
-        FirstDeployments.end(catalog, "f", begin());
+        FirstDeployments.end(catalog, "f", begin(), MonotonicClock.SYSTEM);
 
         assertThat(functions.delete("f")).isTrue();
         assertThat(functions.delete("f")).isFalse();
@@ -23,7 +24,7 @@ class FirstDeploymentsTest {
 
     @Test
     void oneThatHasFailedLeavesNothingToDelete() {
-        FirstDeployments.end(catalog, "f", begin());
+        FirstDeployments.end(catalog, "f", begin(), MonotonicClock.SYSTEM);
 
         assertThat(functions.delete("f")).isFalse();
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
@@ -140,7 +141,7 @@ class GuestMemoryPoolTest {
         var waits = new Semaphore(0);
         var giveUp = new AtomicReference<Runnable>(waits::release);
         BlockingListener stalls = () -> {
-            giveUp.get().run();
+            Objects.requireNonNull(giveUp.get()).run();
             return () -> {};
         };
         try (var lodgings = new GuestMemoryPool(
