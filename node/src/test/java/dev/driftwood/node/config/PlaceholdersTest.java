@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.testing.ExpectedToFail;
 import java.util.Random;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PlaceholdersTest {
     private static final String BASE_36 = "abcdefghijklmnopqrstuvwxyz0123456789";
     private static final String BASE_62 = BASE_36 + "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
-    private static final Predicate<String> IS_REFUSED = secret -> Placeholders.areIn("auth.token", secret);
 
     @ParameterizedTest
     @ValueSource(
@@ -55,13 +53,13 @@ class PlaceholdersTest {
         assertThat(Stream.of("", "prod", "Prod2", "my-app_", "prod+")
                         .flatMap(before ->
                                 Stream.of("", "x", "2027", "-eu", "!", "=").map(after -> before + variable + after)))
-                .allMatch(IS_REFUSED);
+                .allMatch(PlaceholdersTest::isRefused);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"$VAR", "$DB_PASSWORD", "${VAR:=x}", "$(cat ~/token)"})
     void soDoesAPlainOneAfterGeneratedText(String variable) {
-        assertThat("k3fQ9x^zR7" + variable).matches(IS_REFUSED);
+        assertThat("k3fQ9x^zR7" + variable).matches(PlaceholdersTest::isRefused);
     }
 
     @Test
@@ -70,7 +68,7 @@ class PlaceholdersTest {
         Stream<String> passwords =
                 Stream.generate(() -> new String(random.ints(20, '!', '~' + 1).toArray(), 0, 20));
 
-        assertThat(passwords.limit(10_000).filter(IS_REFUSED)).hasSizeLessThan(100);
+        assertThat(passwords.limit(10_000).filter(PlaceholdersTest::isRefused)).hasSizeLessThan(100);
     }
 
     @ParameterizedTest
@@ -88,25 +86,26 @@ class PlaceholdersTest {
         assertThat(Stream.of("$Secret", "$Pw", "$myToken", "%Token%", "{token}", "<token>")
                         .flatMap(variable ->
                                 Stream.of(words + variable, words + variable + "#2", variable + "." + words)))
-                .allMatch(IS_REFUSED);
+                .allMatch(PlaceholdersTest::isRefused);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {BASE_62 + "!@#$%^&*", BASE_62 + "!@.-_*$", BASE_36 + "!@#$%^&*(-_=+)"})
     void hardlyAnyLongPasswordOfAUsualGeneratorLooksLikeOne(String alphabet) {
-        assertThat(drawnFrom(alphabet).filter(IS_REFUSED).count()).isLessThan(100);
+        assertThat(drawnFrom(alphabet).filter(PlaceholdersTest::isRefused).count())
+                .isLessThan(100);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"0123456789abcdef", BASE_62 + "+/=", BASE_62 + "-"})
     void noneInHexadecimalOrBase64Does(String alphabet) {
-        assertThat(drawnFrom(alphabet)).noneMatch(IS_REFUSED);
+        assertThat(drawnFrom(alphabet)).noneMatch(PlaceholdersTest::isRefused);
     }
 
     @Test
     @ExpectedToFail(issue = "A generated secret can be just like one with a variable", with = "$Pw")
     void aVariableCountsBesideTextThatLooksGenerated() {
-        assertThat("P@ssw0rd#$Pw!x9Q").matches(IS_REFUSED);
+        assertThat("P@ssw0rd#$Pw!x9Q").matches(PlaceholdersTest::isRefused);
     }
 
     private static Stream<String> drawnFrom(String alphabet) {
@@ -115,5 +114,9 @@ class PlaceholdersTest {
                         .mapToObj(at -> alphabet.substring(at, at + 1))
                         .collect(Collectors.joining()))
                 .limit(10_000);
+    }
+
+    private static boolean isRefused(String secret) {
+        return Placeholders.areIn("auth.token", secret);
     }
 }
