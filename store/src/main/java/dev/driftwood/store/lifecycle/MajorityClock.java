@@ -49,7 +49,7 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
     public VerifiedWallClock.Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline) {
         ClusterMap map = maps.current();
         if (!map.isFounded()) {
-            return new VerifiedWallClock.Readings(List.of(), true, false);
+            return new VerifiedWallClock.Readings(List.of(), true, 0);
         }
         // A newcomer may vote already, though the map has not heard of it.
         List<NodeId> nodes = Stream.of(GroupId.MAP, map.shardFor(key))
@@ -65,7 +65,7 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
         return new VerifiedWallClock.Readings(
                 List.copyOf(millis.values()),
                 nodes.stream().anyMatch(isAnother) && millis.keySet().stream().noneMatch(isAnother),
-                millis.size() > nodes.size() / 2);
+                nodes.size());
     }
 
     private Map<NodeId, Long> ask(Collection<NodeId> nodes, Predicate<Map<NodeId, Long>> enough, Deadline deadline) {

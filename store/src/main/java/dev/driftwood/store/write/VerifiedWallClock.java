@@ -30,7 +30,16 @@ public final class VerifiedWallClock {
     }
 
     /** @param lackAnotherNode whether other nodes were asked, and none of them has answered */
-    public record Readings(List<Long> millis, boolean lackAnotherNode, boolean areOfAMajority) {}
+    public record Readings(List<Long> millis, boolean lackAnotherNode, int asked) {
+        boolean areOfAMajority() {
+            return millis.size() > asked / 2;
+        }
+
+        /** One clock is no majority against the writer's. */
+        boolean mostAgreeWith(long time) {
+            return millis.stream().filter(acceptableTo(time)::test).count() > Math.max(1, asked / 2);
+        }
+    }
 
     /**
      * @param origin the wall clock less the monotonic one, which changes only when the former jumps
@@ -96,8 +105,8 @@ public final class VerifiedWallClock {
                 .skip(readings.millis().size() / 2)
                 .findFirst()
                 .orElse(own);
-        // For the same reason, only a majority sets it back.
-        boolean stands = acceptableTo(own).test(median) || (median < own && !readings.areOfAMajority());
+        // For the same reason, only a majority that agrees sets it back.
+        boolean stands = acceptableTo(own).test(median) || (median < own && !readings.mostAgreeWith(median));
         long behind = stands ? 0 : median - own;
         if (readings.areOfAMajority()) {
             // A cluster of one may grow, and the newcomers' clocks then count.

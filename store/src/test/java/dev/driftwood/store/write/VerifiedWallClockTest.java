@@ -25,7 +25,7 @@ class VerifiedWallClockTest {
             new VerifiedWallClock(() -> Instant.ofEpochMilli(own), clock, (_, _, _) -> {
                 questions++;
                 return new VerifiedWallClock.Readings(
-                        others, nodes > 1 && others.size() == 1, others.size() > nodes / 2);
+                        others, nodes > 1 && others.size() == 1, nodes);
             });
 
     @Test
@@ -66,6 +66,22 @@ class VerifiedWallClockTest {
     void aMinorityThatIsBehindSetsNoClockBack() {
         nodes = 7;
         others = List.of(NOW, 0L, 0L);
+
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void norDoesItIfItIsMostOfThoseThatAnswer() {
+        nodes = 5;
+        others = List.of(NOW, 0L, 0L);
+
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void norDoesTheOnlyStorageNodeThatOfAComputeNode() {
+        nodes = 1;
+        others = List.of(0L);
 
         assertThat(date()).isEqualTo(NOW);
     }
