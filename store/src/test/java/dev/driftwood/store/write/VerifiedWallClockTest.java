@@ -24,8 +24,7 @@ class VerifiedWallClockTest {
     private final VerifiedWallClock verified =
             new VerifiedWallClock(() -> Instant.ofEpochMilli(own), clock, (_, _, _) -> {
                 questions++;
-                return new VerifiedWallClock.Readings(
-                        others, nodes > 1 && others.size() == 1, nodes);
+                return new VerifiedWallClock.Readings(others, nodes > 1 && others.size() == 1, nodes);
             });
 
     @Test
