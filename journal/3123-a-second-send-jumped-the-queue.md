@@ -16,7 +16,7 @@ Home could say whose count it is, which would shorten that, but only with a new 
 
 We think that those ten came before their gateways had seen a queue. To wait in every case would delay each resend after a gateway's death by 3 s.
 
-These campaigns had eight cores of a host at a load average of 200 to 400, and logged each step. The later code also has [the patience with shedding](3122-shed-callers-went-ahead-without-a-turn.md). None lost data or gave a wrong answer.
+These campaigns had eight cores of a host at a load average of 200 to 400, unless noted, and logged each step. The later code also has [the patience with shedding](3122-shed-callers-went-ahead-without-a-turn.md). None lost data or gave a wrong answer.
 
 | Seed and options | Code | Succeeded, with a majority | Failed after such an acceptance | Slowest outcome | Broken |
 |---|---|---|---|---|---|
@@ -24,8 +24,9 @@ These campaigns had eight cores of a host at a load average of 200 to 400, and l
 | The same, joined on its cores by other clusters and simulations | Now | 11,365 of 11,451 | 10 | 71.3 s | PROGRESS, ISOLATED, ANSWER, EXPLICIT |
 | 31202, `--minutes 2 --rate 35` | Before | 3,334 of 3,523 | 163 | 26.7 s | PROGRESS, ISOLATED, EXPLICIT |
 | The same, at the same time and on the same cores | Now | 4,114 of 4,187 | 7 | 27.1 s | The same |
+| 31201, `--minutes 4`, at a load average of about 140 | Now | 5,548 of 5,549 | 8 | 22.1 s | ISOLATED |
 
-The fourth column includes calls that the checker excuses, and is matched from the logs by time. The second run fell behind at about the moment when the other clusters started, and took three minutes to settle. We did not prove that they were the cause. The last pair was run for that reason, and shows no such difference.
+The fourth column includes calls that the checker excuses, and is matched from the logs by time. The second run fell behind at about the moment when the other clusters started, and took three minutes to settle. We did not prove that they were the cause. The pair of seed 31202 was run for that reason, and shows no such difference.
 
 **Tests.** `SlowCommitsSimulationTest.orTheirClientsSendThemTwiceAtOnce` fails 549 calls without the fix. `CrowdedGatewayTest` demanded that such a resend be accepted at once. It now demands a refusal, and the acceptance after 30 s.
 
