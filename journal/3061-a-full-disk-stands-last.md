@@ -23,3 +23,12 @@ Its limit of 12 s, and the 6 s of the test of a write in doubt, were first raise
 at a load average above 250, the slowest of 12 and of 30 runs took 4.5 s and 2.4 s.
 
 **Cost.** A leader on a full disk where there was none.
+
+## A regression, and its fix
+
+A tester of this fix kept two disks full with all three nodes up. The full nodes kept winning leads and failing to hand them over, 301 times in 105 s, which used up their last ballast.
+After a restart of the third node only 29 of 48 objects could be read, against 48 before the fix.
+
+The first mend let a full disk stand after 2.6 s if a voter was silent, and otherwise after 30 s. The hand-overs then began again after those 30 s, 208 in all. Why the node with room does not take the lead
+in that state was not found. So a full disk now stands only while a voter is silent (`TurnOfRoomyVoters`, with its test). The tester's script then counted 22 hand-overs and no more, and read 48 of 48 both without
+the third node and after its return. If all three disks are full, all answer and none leads, they still wait for room.

@@ -11,15 +11,15 @@ class TurnOfRoomyVotersTest {
     private final TurnOfRoomyVoters turn = new TurnOfRoomyVoters(clock);
 
     @Test
-    void aFullDiskStandsSoonOnlyIfAVoterIsSilent() {
+    void aFullDiskStandsOnlyIfAVoterIsSilent() {
         assertThat(turn.hasPassed(true)).isFalse();
 
         clock.sleep(Duration.ofSeconds(10));
         assertThat(turn.hasPassed(false)).isFalse();
         assertThat(turn.hasPassed(true)).isTrue();
 
-        clock.sleep(Duration.ofSeconds(20));
-        assertThat(turn.hasPassed(false)).isTrue();
+        clock.sleep(Duration.ofHours(1));
+        assertThat(turn.hasPassed(false)).isFalse();
 
         turn.noteLeader();
         assertThat(turn.hasPassed(true)).isFalse();
