@@ -74,7 +74,9 @@ final class PutOperations {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
         }
-        Map<String, String> mark = SelfMoveGuard.admitCopy(request, caller, named.object(), request::header);
+        Map<String, String> mark = SelfMoveGuard.onlyTouches(request, named.object())
+                ? Map.of()
+                : SelfMoveGuard.admitCopy(request, caller);
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
             ObjectSlice source = tries == 0 ? named : CopySource.open(storage, request, caller, deadline);

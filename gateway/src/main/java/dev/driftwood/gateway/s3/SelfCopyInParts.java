@@ -70,12 +70,7 @@ final class SelfCopyInParts {
                 if (parts.stream().anyMatch(part -> note(part, NAMED_ID).orElse(0L) == 0)) {
                     requireNewMetadata(completion, upload.metadata(), source.get());
                 }
-                Map<String, String> mark = SelfMoveGuard.admitCopy(
-                        completion,
-                        caller,
-                        source.get(),
-                        header -> Optional.ofNullable(upload.metadata().user().get(header)));
-                return new Guard(new Condition.VersionIs(version), mark);
+                return new Guard(new Condition.VersionIs(version), SelfMoveGuard.admitCopy(completion, caller));
             }
         }
         return new Guard(new Condition.VersionIs(version), Map.of());

@@ -13,12 +13,11 @@ import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,6 +42,7 @@ public record SelfMoveGuard(ObjectStore store) {
     private static final Pattern BATCHING_MOVERS = Pattern.compile("MinIO|aws-sdk-go/1\\..*");
 
     private static final String FILE_TIME = "x-amz-meta-mtime";
+    private static final Pattern SECONDS = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
 
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(1);
 
@@ -58,18 +58,13 @@ public record SelfMoveGuard(ObjectStore store) {
         return Map.of(ATTRIBUTE, clientOf(request, caller));
     }
 
-    /**
-     * For a copy that brings its own metadata, whether whole or in parts. A new time is how rclone touches a file, which it may delete
-     * next without a look. Its moves keep the time.
-     */
-    static Map<String, String> admitCopy(
-            Request request, Caller caller, ObjectVersion source, Function<String, Optional<String>> newHeaders)
-            throws RequestFailure {
-        String before = source.metadata().user().get(FILE_TIME);
-        boolean onlyTouches = programOf(request).startsWith("rclone/")
-                && before != null
-                && !newHeaders.apply(FILE_TIME).orElse(before).equals(before);
-        return onlyTouches ? Map.of() : admitCopy(request, caller);
+    /** That is how rclone touches a file, which it may delete next without a look. Its moves keep the time, but may spell it anew. */
+    static boolean onlyTouches(Request copy, ObjectVersion source) {
+        String before = source.metadata().user().getOrDefault(FILE_TIME, "");
+        String after = copy.header(FILE_TIME).orElse("");
+        return programOf(copy).startsWith("rclone/")
+                && Stream.of(before, after).allMatch(SECONDS.asMatchPredicate())
+                && new BigDecimal(before).compareTo(new BigDecimal(after)) != 0;
     }
 
     /** For a delete that names neither a condition nor a version. */

@@ -118,9 +118,24 @@ class SelfMoveTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"rclone/v1.60, 2, 204", "rclone/v1.60, 1, 400", "mover/1.0, 2, 400"})
+    @CsvSource({"rclone/v1.60, 2, 204", "rclone/v1.60, 1, 400", "rclone/v1.73, 1.000, 400", "mover/1.0, 2, 400"})
     void rcloneMayDeleteWhatItHasGivenAnotherTime(String agent, String time, int status) {
         String name = "box/touched";
+        copyWithTime(name, agent, time);
+
+        assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(status);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A move onto itself that checks its copy deletes its object", with = "the moved object")
+    void aMoveByRcloneThatSetsAnotherTimeKeepsItsObject() {
+        copyWithTime("box/dated", "rclone/v1.73", "2");
+        var _ = other.delete("box/dated", AGENT, "rclone/v1.73");
+
+        assertThat(other.get("box/dated").status()).as("the moved object").isEqualTo(200);
+    }
+
+    private static void copyWithTime(String name, String agent, String time) {
         one.put(name, "bytes", "x-amz-meta-mtime", "1").orThrow();
         one.put(
                         name,
@@ -134,13 +149,11 @@ class SelfMoveTest {
                         "x-amz-meta-mtime",
                         time)
                 .orThrow();
-
-        assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(status);
     }
 
     @ParameterizedTest
-    @CsvSource({"rclone/v1.60, 2, 204", "rclone/v1.60, 1, 400", "mover/1.0, 2, 400"})
-    void soItMayAfterACopyInParts(String agent, String time, int status) {
+    @CsvSource({"rclone/v1.73, 2", "rclone/v1.73, 1", "mover/1.0, 2"})
+    void aCopyInPartsIsGuardedWhateverItsTime(String agent, String time) {
         String name = "box/large";
         one.put(name, "bytes", "x-amz-meta-mtime", "1").orThrow();
         var begun = one.send(
@@ -158,7 +171,7 @@ class SelfMoveTest {
                         .formatted(elementOf(part.orThrow().text(), "ETag"));
         one.send("POST", upload, BodyPublishers.ofString(parts), AGENT, agent).orThrow();
 
-        assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(status);
+        assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(400);
     }
 
     private static String elementOf(String xml, String name) {
