@@ -339,13 +339,18 @@ static beginning find_beginning(container *file) {
   return found;
 }
 
+// Each program of a transport stream has a clock of its own.
+static bool shares_clock(const container *file, const AVStream *track) {
+  return av_find_program_from_stream(file->demuxer, NULL, track->index) == av_find_program_from_stream(file->demuxer, NULL, file->track->index);
+}
+
 // From that time of the selected track, or else from each track's own start.
 static int64_t longest_sound_ms(const container *file, int64_t from) {
   int64_t longest = 0;
   for (unsigned i = 0; i < file->demuxer->nb_streams; i++) {
     const AVStream *track = file->demuxer->streams[i];
     if (track->codecpar->codec_type != AVMEDIA_TYPE_AUDIO || track->duration <= 0) continue;
-    int64_t late_by = from == AV_NOPTS_VALUE || track->start_time == AV_NOPTS_VALUE ? 0 : track->start_time - from;
+    int64_t late_by = from == AV_NOPTS_VALUE || track->start_time == AV_NOPTS_VALUE || !shares_clock(file, track) ? 0 : track->start_time - from;
     longest = FFMAX(longest, av_rescale_q(track->duration + late_by, track->time_base, (AVRational){1, 1000}));
   }
   return longest;

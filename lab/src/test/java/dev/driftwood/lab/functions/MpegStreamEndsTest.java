@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,15 @@ class MpegStreamEndsTest extends NumberedClips {
 
         assertThat(probe("part.ts").path("duration_ms").asInt()).isEqualTo(frames * FRAME_MS);
         assertThat(frameAt("part.ts", frames - 1)).isEqualTo(99);
+    }
+
+    @Test
+    void theClockOfAnotherProgramAddsNothing() {
+        bench.ffmpeg(NUMBERED + "-f lavfi -i sine=d=4:r=48000 -c:v mpeg2video -c:a mp2 one.ts");
+        bench.ffmpeg("-copyts -i one.ts -itsoffset 3 -i one.ts -map 0 -map 1 -c copy"
+                + " -program st=0:st=1 -program st=2:st=3 both.ts");
+
+        assertThat(probe("both.ts").path("duration_ms").asInt()).isCloseTo(4000, within(FRAME_MS));
     }
 
     @ParameterizedTest
