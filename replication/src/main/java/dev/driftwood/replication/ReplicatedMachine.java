@@ -61,7 +61,7 @@ public interface ReplicatedMachine {
      * For a row of a client's bytes, which the group can do without: the keys of the rows that identify its value. Two states of the
      * group that both have those, and agree on them, agree on this one. A revival can then replace a damaged value from an older copy.
      */
-    default Optional<List<ByteString>> keysIdentifying(ByteString key) {
+    default Optional<List<ByteString>> keysIdentifying(ByteString key, TableView state) {
         return Optional.empty();
     }
 }

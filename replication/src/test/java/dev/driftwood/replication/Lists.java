@@ -31,7 +31,7 @@ final class Lists implements ReplicatedMachine {
 
     /** The second item stands for a value that may change with any command. */
     @Override
-    public Optional<List<ByteString>> keysIdentifying(ByteString key) {
+    public Optional<List<ByteString>> keysIdentifying(ByteString key, TableView state) {
         return Optional.of(key.toStringUtf8().equals(SECOND_ITEM) ? List.of(LENGTH) : List.of());
     }
 

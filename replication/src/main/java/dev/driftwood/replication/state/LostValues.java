@@ -31,7 +31,7 @@ public record LostValues(StateFolder state) {
                 try (var table = new RocksTable(db, reading, null, machine.id().value())) {
                     for (var row : table.scan(ByteString.EMPTY, ByteString.EMPTY)) {
                         if (row.hasLostValue()) {
-                            Optional<List<ByteString>> others = machine.keysIdentifying(row.key());
+                            Optional<List<ByteString>> others = machine.keysIdentifying(row.key(), table);
                             if (others.isEmpty() || losses.size() == atMost) {
                                 return Optional.empty();
                             }

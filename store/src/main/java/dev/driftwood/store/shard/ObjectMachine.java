@@ -181,8 +181,8 @@ public final class ObjectMachine implements ReplicatedMachine {
     }
 
     @Override
-    public Optional<List<ByteString>> keysIdentifying(ByteString key) {
-        return RowKeys.identifyingContentAt(key);
+    public Optional<List<ByteString>> keysIdentifying(ByteString key, TableView table) {
+        return ContentIdentity.of(key, table);
     }
 
     @Override

@@ -105,15 +105,6 @@ final class RowKeys {
         return named('e', name, chain, offset);
     }
 
-    /** Shared bytes are named by their hash, and no extent changes without its key's head. */
-    static Optional<List<ByteString>> identifyingContentAt(ByteString key) {
-        return switch (key.byteAt(0)) {
-            case 'c' -> Optional.of(List.of());
-            case 'e' -> Optional.of(List.of(head(key.substring(1 + Short.BYTES, key.size() - 2 * Long.BYTES))));
-            default -> Optional.empty();
-        };
-    }
-
     static ByteString staged(ByteString name) {
         return STAGED.concat(name);
     }
