@@ -246,8 +246,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2964](2964-a-folders-page-hid-new-names.md) | A folder's page hid new names |
 | [2965](2965-a-change-in-doubt-was-called-refused.md) | A change in doubt was called refused |
 | [2966](2966-a-slow-job-did-not-begin.md) | A slow job did not begin |
-| [2967](2967-older-failures-are-not-listed.md) | Failures from before an upgrade are not listed |
-| [2968](2968-receipts-of-a-damaged-home-expire.md) | The receipts of a home that damage has stopped expire (open) |
+| [2967](2967-older-failures-are-not-listed.md) | Failures from before an upgrade were not listed |
+| [2968](2968-receipts-of-a-damaged-home-expire.md) | The receipts of a home that damage has stopped expire |
 | [2980](2980-frames-before-the-first-keyframe-were-dropped.md) | Frames before the first keyframe were dropped |
 | [2981](2981-intra-refresh-had-no-keyframe.md) | A piece with intra refresh had "no keyframe" |
 | [2982](2982-a-stream-of-one-frame-had-no-pixels.md) | A transport stream of one frame had "no pixels" |
@@ -260,8 +260,52 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2923](2923-times-of-program-streams.md) | Program streams gave nearby frames, and cut ones too great a length |
 | [2924](2924-s3fs-could-not-keep-a-files-mode.md) | s3fs could not keep a file's mode |
 | [2925](2925-long-copies-and-old-urls-again.md) | Silent copies and URLs of Version 2 were tried again |
-| [2969](2969-two-full-disks-elect-nobody.md) | Two full disks elect no leader (open) |
+| [2969](2969-two-full-disks-elect-nobody.md) | Two full disks elect no leader |
 | [2970](2970-a-test-removed-the-wrong-table.md) | A test removed the wrong table |
+| [3000](3000-a-refused-send-used-up-a-turn.md) | A refused send used up a turn of its rate |
+| [3002](3002-a-file-that-was-not-missed.md) | A test's missed file was not always missed |
+| [3003](3003-a-busy-holder-ships-too.md) | A test took it that a holder never ships |
+| [3004](3004-a-write-while-the-majority-was-away.md) | A test wrote once while its majority was away |
+| [3030](3030-a-deposed-leaders-trial-stopped-its-node.md) | A deposed leader's trial stopped its node |
+| [3031](3031-a-job-acted-again-on-a-rewritten-object.md) | A job acted again on an object that was rewritten after a revival |
+| [3032](3032-a-gateway-accepted-what-its-node-would-have-refused.md) | A gateway accepted a call before its node could refuse it |
+| [3033](3033-refused-sends-left-their-runs-counted.md) | Refused sends left their early runs counted |
+| [3034](3034-calls-waited-for-memory-that-was-free.md) | Calls waited for memory that was free |
+| [3035](3035-a-404-stopped-a-deployment.md) | A deletion that got 404 stopped a deployment |
+| [3036](3036-harmless-deletes-reran-a-locked-program.md) | Harmless deletes made a locked program run again |
+| [3060](3060-receipts-wait-for-their-home.md) | Receipts expired while damage had stopped their home |
+| [3061](3061-a-full-disk-stands-last.md) | Two full disks elected no leader |
+| [3062](3062-a-short-outage-cost-a-backup-sound-objects.md) | A short outage cost a backup sound objects |
+| [3063](3063-a-banned-node-asked-too-few.md) | A banned node asked only its neighbours |
+| [3064](3064-a-clock-that-was-ahead-misled-undelete.md) | A clock that was ahead misled `undelete` |
+| [3065](3065-three-leads-that-changed-no-code.md) | Three leads that changed no code |
+| [3066](3066-a-deleted-object-stops-a-salvage.md) | A deleted object stopped a salvage |
+| [3090](3090-an-old-libheif-drops-an-alpha-of-another-size.md) | A HEIC's alpha of another size seemed wrong (no bug) |
+| [3091](3091-written-secrets-are-told-by-likelihood.md) | A variable beside digits or odd signs became the secret |
+| [3092](3092-the-first-whole-frames-of-intra-refresh.md) | The first whole frames of intra refresh were wrong or refused |
+| [3093](3093-bigints-differed-from-nodes.md) | BigInts differed from Node's |
+| [3094](3094-the-ends-of-mpeg-streams.md) | The ends of MPEG streams were mistimed |
+| [3095](3095-matroska-made-up-times-of-leading-frames.md) | Frames from before a Matroska piece's start got the times of others |
+| [3096](3096-split-sound-began-with-a-stump.md) | The sound of a split program stream was called corrupt |
+| [3097](3097-a-touch-in-parts-blocked-rclones-delete.md) | After a touch in parts, rclone's delete got 400 (not mended) |
+| [3098](3098-another-programs-clock-lengthened-a-clip.md) | Another program's clock lengthened a transport stream |
+| [3120](3120-a-dead-deciding-shard-was-waited-for.md) | Callers waited for a deciding shard that was known to be down |
+| [3121](3121-a-commit-at-a-dead-shard-kept-its-turns.md) | A commit that waited for a dead shard kept its turns |
+| [3122](3122-shed-callers-went-ahead-without-a-turn.md) | Callers whose requests were shed went ahead without a turn |
+| [3123](3123-a-second-send-jumped-the-queue.md) | A second send was accepted however long its keys' queues were |
+| [3124](3124-two-checks-of-the-simulator-were-weak.md) | Two checks of the simulator were weaker than they looked |
+| [3125](3125-what-still-fails-calls.md) | What still fails or delays calls (open) |
+| [3150](3150-scrubbing-got-every-call-refused.md) | Scrubbing a slow disk got every call refused |
+| [3151](3151-a-test-measured-other-tests-memory.md) | A test measured other tests' memory |
+| [3152](3152-a-job-passed-over-a-commit-that-was-not-applied.md) | A job passed over a commit that was not applied yet |
+| [3153](3153-a-staged-commit-escaped-versioning.md) | A staged commit escaped versioning |
+| [3154](3154-a-put-named-bytes-that-had-rotted.md) | A put named bytes that had rotted |
+| [3155](3155-a-forged-folder-in-a-bucket.md) | A forged continuation had a folder in a bucket |
+| [3156](3156-a-trigger-did-not-list-a-success-that-lost-its-writes.md) | A trigger did not list a success that had lost its writes |
+| [3157](3157-one-missed-roll-call-refused-a-revival.md) | One missed roll call refused a revival |
+| [3158](3158-readers-wait-for-a-round-that-has-listed.md) | Readers wait for a round that has listed |
+| [3159](3159-full-disks-can-leave-a-shard-without-a-leader.md) | Full disks can leave a shard without a leader (open) |
+| [3170](3170-a-tests-addresses-could-be-a-labs.md) | A test's addresses could be a lab's |
 
 ## Saved data: consensus, old disks and full disks
 

@@ -3,6 +3,7 @@ package dev.driftwood.replication.ratis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.VirtualClock;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -18,10 +19,17 @@ class TurnOfRoomyVotersTest {
         assertThat(turn.hasPassed(false)).isFalse();
         assertThat(turn.hasPassed(true)).isTrue();
 
-        clock.sleep(Duration.ofHours(1));
-        assertThat(turn.hasPassed(false)).isFalse();
-
         turn.noteLeader();
         assertThat(turn.hasPassed(true)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Full disks can leave a shard without a leader", with = "after an hour without a leader")
+    void aFullDiskStandsAtLastThoughAllVotersAnswer() {
+        var _ = turn.hasPassed(false);
+
+        clock.sleep(Duration.ofHours(1));
+
+        assertThat(turn.hasPassed(false)).as("after an hour without a leader").isTrue();
     }
 }

@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.store.wire.Ticket;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
 
 /**
  * The rows of a shard's table, version 1. Numbers are big-endian and 8 bytes wide, so they sort; {@code len} has 2

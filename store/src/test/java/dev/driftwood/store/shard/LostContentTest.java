@@ -82,7 +82,9 @@ class LostContentTest {
     @ParameterizedTest
     @EnumSource(names = {"UNVERSIONED", "ENABLED"})
     void theBytesOfADeletedObjectAreIdentifiedByItsLongestVersion(Versioning versioning) {
-        Content bytes = Content.newBuilder().setInline(ByteString.copyFrom(new byte[20_000])).build();
+        Content bytes = Content.newBuilder()
+                .setInline(ByteString.copyFrom(new byte[20_000]))
+                .build();
         apply(Write.newBuilder().setPut(bytes), versioning);
         ByteString extent =
                 table.scanPrefix(ByteString.copyFromUtf8("e")).iterator().next().key();
