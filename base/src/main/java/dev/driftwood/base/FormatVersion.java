@@ -74,6 +74,7 @@ public enum FormatVersion {
     V44("f6dce29dc5e9", "Parity and spares, receipts of writes, marks of copies, and notices without dates"),
     V45("676352188a22", "Missing receipts, lost rows, moments of listings, gaps between turns, and orders for notices"),
     V46("e9567a2125d7", "Salvage, checks of bans, early runs, the last ballast, and the pages of renditions"),
+    V47("70b2a05e0036", "Scans of staged rows, older failures, deletes of nothing, and first deployments"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
