@@ -75,10 +75,11 @@ public enum FormatVersion {
     V45("676352188a22", "Missing receipts, lost rows, moments of listings, gaps between turns, and orders for notices"),
     V46("e9567a2125d7", "Salvage, checks of bans, early runs, the last ballast, and the pages of renditions"),
     V47("70b2a05e0036", "Scans of staged rows, older failures, deletes of nothing, and first deployments"),
+    V48("cb7b053859bf", "No format. It marks the commands and folders that were written after the release of V47"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
-    private static final List<FormatVersion> RELEASED = List.of(V37, V40);
+    private static final List<FormatVersion> RELEASED = List.of(V37, V40, V47);
 
     /** The versions from which a cluster rolls to this release without a stop, the oldest first. V37 could speak to no other. */
     private static final List<FormatVersion> ALSO_SPOKEN = List.of();
