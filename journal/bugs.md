@@ -306,6 +306,10 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3158](3158-readers-wait-for-a-round-that-has-listed.md) | Readers wait for a round that has listed |
 | [3159](3159-full-disks-can-leave-a-shard-without-a-leader.md) | Full disks can leave a shard without a leader (open) |
 | [3170](3170-a-tests-addresses-could-be-a-labs.md) | A test's addresses could be a lab's |
+| [3200](3200-a-listing-that-lagged-removed-a-backup.md) | A listing that lagged made `--keep` remove the new backup |
+| [3201](3201-one-bad-file-voided-every-backup.md) | One bad file voided every backup |
+| [3202](3202-a-restore-into-a-bucket-in-use.md) | One lost object needed a second cluster |
+| [3203](3203-backups-gave-up-on-other-stores.md) | Backups gave up on stores that throttle, and sent trailers |
 
 ## Saved data: consensus, old disks and full disks
 

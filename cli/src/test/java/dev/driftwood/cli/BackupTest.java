@@ -140,6 +140,7 @@ class BackupTest {
                 .isEqualTo(first.path("bytes").asInt());
         assertThat(first.path("copied_bytes").asInt()).isZero();
         Files.delete(fileWhere(file -> file.getName().startsWith("manifest")));
+        Files.delete(fileWhere(file -> file.getName().startsWith("copy-of-manifest")));
         assertThat(NEW.fails("restore", "--from", FOLDER.toString()))
                 .contains(first.path("backup").asText() + " did not finish");
 
@@ -153,13 +154,13 @@ class BackupTest {
 
     @Test
     @Order(3)
-    void aDamagedBackupIsRefusedByNameAndMendedByTheNext() throws IOException {
+    void aDamagedBackupIsFoundByNameAndMendedByTheNext() throws IOException {
         Path large = fileWhere(file -> file.length() == LARGE.length);
         Files.write(large, new byte[LARGE.length]);
-        assertThat(NEW.fails("restore", "--from", FOLDER.toString())).contains("plain/in/large", "is damaged");
+        assertThat(NEW.fails("restore", "--verify", "--from", FOLDER.toString()))
+                .contains("plain/in/large", "is damaged");
         assertThat(target.head("plain").status()).isEqualTo(404);
 
-        Files.delete(large);
         Files.writeString(fileWhere(file -> file.getName().startsWith("manifest")), "rotten");
         assertThat(backUp("--keep", "7").path("copied_bytes").asInt()).isEqualTo(LARGE.length);
         assertThat(NEW.succeeds("restore", "--verify", "--from", FOLDER.toString())
@@ -459,7 +460,9 @@ class BackupTest {
     void aBackupWithADamagedListTakesNoSoundOnesPlace() throws IOException {
         String sound = backUp("--keep", "1").path("backup").asText();
         String damaged = backUp().path("backup").asText();
-        Files.writeString(fileWhere(file -> file.getPath().contains(damaged + "/versions-")), "rotten");
+        Path list = fileWhere(file -> file.getPath().contains(damaged + "/versions-"));
+        Files.writeString(list, "rotten");
+        Files.writeString(list.resolveSibling("copy-of-" + list.getFileName()), "rotten");
 
         var _ = backUp("--keep", "2");
 

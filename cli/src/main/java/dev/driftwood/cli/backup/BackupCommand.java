@@ -30,6 +30,12 @@ public final class BackupCommand implements Runnable {
             description = "Afterwards, remove all but the newest N backups. Default: keep all.")
     int keep = Integer.MAX_VALUE;
 
+    /** Replaces every bad file at once. It is off since it reads the whole place: use it when `restore --verify` has found one. See journal/3201. */
+    @Option(
+            names = "--verify",
+            description = "Read all the old files again, and not only a share, to replace the bad ones.")
+    boolean readsAll;
+
     /** Spreads the bytes over several machines. It is off since it takes a second step: use it when one machine is the limit. See journal/2122. */
     @Option(
             names = "--part",
@@ -57,7 +63,9 @@ public final class BackupCommand implements Runnable {
         }
         Optional<Part> own = part.map(Part::parse);
         storage.use(place, backups -> {
-            BackupRun.Result result = new BackupRun(new Nodes(connection), backups, own).run();
+            BackupRun.Result result = new BackupRun(
+                            new Nodes(connection), backups, own, readsAll ? Long.MAX_VALUE : Scrub.USUAL_BYTES)
+                    .run();
             result.functionsWithoutModule()
                     .forEach(function -> System.err.println("driftwood: the backup lacks the code of " + function
                             + ", which an earlier release deployed. Deploy it once more"));
@@ -72,8 +80,10 @@ public final class BackupCommand implements Runnable {
                                 + String.join("\n  ", result.unreadable())
                                 + "\nIf they are lost, delete those versions and deploy those functions again.");
             }
-            if (keep < Integer.MAX_VALUE && !backups.prune(result.backup(), keep)) {
-                System.err.println("driftwood: no backup was removed, since another to the same place has begun");
+            if (keep < Integer.MAX_VALUE) {
+                new Pruning(backups)
+                        .keep(keep, result.backup())
+                        .ifPresent(reason -> System.err.println("driftwood: no backup was removed, since " + reason));
             }
         });
     }

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Makes one backup. It lists everything afresh, and copies what neither the last complete backup nor an unfinished one since has.
+ * It reads some of the old files again, and replaces those that are bad.
  * A {@link Part} is left unfinished, so the next run takes up its files.
  */
 final class BackupRun {
@@ -53,6 +55,8 @@ final class BackupRun {
     private final Instant began = Instant.now();
     private final String name;
     private final Catalog source;
+    private final long number;
+    private final Scrub scrub;
     private final List<VersionCursor> earlier = new ArrayList<>();
     private final List<SavedFile> lists = new ArrayList<>();
     private final List<SavedVersion> unlisted = new ArrayList<>();
@@ -61,20 +65,21 @@ final class BackupRun {
     private final List<String> unreadable = new ArrayList<>();
     private Deadline nextList = Deadline.after(LIST_INTERVAL);
 
-    BackupRun(Nodes nodes, Backups backups, Optional<Part> part) throws IOException {
+    /** @param scrubbedBytes how much of the old files it reads again, beside its share of them */
+    BackupRun(Nodes nodes, Backups backups, Optional<Part> part, long scrubbedBytes) throws IOException {
         this.part = part;
         this.nodes = nodes;
         this.backups = backups;
         this.downloads = new Downloads(nodes, backups.storage());
         this.source = downloads.readCatalog();
         this.name = backups.nextName(began, part.orElse(new Part(1, 1)));
-        requireOwnPlace();
+        this.number = lastNumberInOwnPlace() + 1;
+        this.scrub = new Scrub(number, scrubbedBytes);
         // From here on, no other run prunes what this one may rely on.
         writeList();
         for (String backup : backups.names().reversed()) {
             earlier.add(new VersionCursor(backups.readableVersionsOf(backup)));
-            if (backups.soundManifestFileOf(backup)
-                    .map(backups::read)
+            if (backups.manifestOf(backup)
                     .filter(manifest -> manifest.unreadable().isEmpty())
                     .isPresent()) {
                 break;
@@ -82,18 +87,19 @@ final class BackupRun {
         }
     }
 
-    /** Otherwise the empty successor of a lost cluster would push that one's backups out. */
-    private void requireOwnPlace() throws IOException {
+    /** Another cluster's place is refused, or the empty successor of a lost cluster would push that one's backups out. */
+    private long lastNumberInOwnPlace() throws IOException {
         for (String backup : backups.names().reversed()) {
-            Optional<SavedFile> manifest = backups.soundManifestFileOf(backup);
+            Optional<Backups.Manifest> manifest = backups.manifestOf(backup);
             if (manifest.isPresent()) {
-                if (backups.read(manifest.get()).cluster() != source.cluster()) {
+                if (manifest.get().cluster() != source.cluster()) {
                     throw new CommandException(
                             "this place has the backups of another cluster. Choose a new folder or prefix");
                 }
-                return;
+                return manifest.get().number();
             }
         }
+        return 0;
     }
 
     Result run() throws IOException {
@@ -122,7 +128,9 @@ final class BackupRun {
                                 catalog,
                                 modules,
                                 lists,
-                                unreadable));
+                                unreadable,
+                                number));
+                mendEarlierBackups(modules.values());
             }
             return new Result(
                     name,
@@ -136,6 +144,39 @@ final class BackupRun {
                             .toList(),
                     unreadable);
         }
+    }
+
+    /** Their content is shared with this one, and has been seen to. */
+    private void mendEarlierBackups(Collection<SavedFile> modules) throws IOException {
+        for (String backup : backups.names().reversed()) {
+            Optional<Backups.Manifest> manifest = backup.equals(name) ? Optional.empty() : backups.manifestOf(backup);
+            if (manifest.isEmpty()) {
+                continue;
+            }
+            for (DuplicatedFile index : backups.indexFilesOf(backup, manifest.get())) {
+                if (scrub.isDue(index.file())) {
+                    index.mend();
+                }
+            }
+            for (SavedFile old : manifest.get().modules().values()) {
+                Optional<SavedFile> same = modules.stream()
+                        .filter(own -> own.sha256().equals(old.sha256()))
+                        .findAny();
+                if (same.isPresent() && !isSound(old)) {
+                    same.get().copyAs(backups.storage(), old.name());
+                }
+            }
+        }
+    }
+
+    /** Only its size is looked at, unless it is due to be read. */
+    private boolean isSound(SavedFile old) throws IOException {
+        if (!scrub.isDue(old) && backups.storage().size(old.name()).orElse(0) == old.size()) {
+            return true;
+        }
+        Optional<String> fault = old.faultIn(backups.storage());
+        fault.ifPresent(text -> System.err.println("driftwood: " + text + ", so it is copied again"));
+        return fault.isEmpty();
     }
 
     /** Returns the entry as the backup has it. */
@@ -157,7 +198,7 @@ final class BackupRun {
             return entry;
         } catch (Downloads.Unreadable _) {
             unreadable.add("the code of " + entry.name());
-            return new Backups.CatalogEntry(entry.section(), entry.name(), entry.value(), "");
+            return entry.withoutModule();
         }
     }
 
@@ -205,8 +246,7 @@ final class BackupRun {
         Version version = listed.version();
         try {
             if (version.size() == 0
-                    || (!listed.content().isEmpty()
-                            && backups.storage().size(listed.contentName()).orElse(0) == version.size())) {
+                    || (!listed.content().isEmpty() && isSound(listed.content().getFirst()))) {
                 return new Outcome(version, Optional.of(listed));
             }
             copiedVersions.incrementAndGet();

@@ -5,17 +5,18 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
  * backups/TIME/versions-NUMBER-SHA256.jsonl its versions, in the order of their names and then the newest first
  * backups/TIME/module-SHA256                of a function
  * backups/TIME/manifest-SHA256.json         the catalog, and the names of the lists. It is written last
+ * backups/TIME/copy-of-...                  each list and the manifest once more
  * </pre>
  */
 record Backups(Storage storage) {
@@ -50,9 +52,16 @@ record Backups(Storage storage) {
         boolean lacksItsModule() {
             return section.equals("functions") && module.isEmpty();
         }
+
+        CatalogEntry withoutModule() {
+            return new CatalogEntry(section, name, value, "");
+        }
     }
 
-    /** @param unreadable names, for people, each version and module that it lacks because the cluster could not read it */
+    /**
+     * @param unreadable names, for people, each version and module that it lacks because the cluster could not read it
+     * @param number counts the place's backups from 1. It is 0 in one that was written with one copy of each file
+     */
     record Manifest(
             int format,
             long cluster,
@@ -63,7 +72,21 @@ record Backups(Storage storage) {
             List<CatalogEntry> catalog,
             Map<String, SavedFile> modules,
             List<SavedFile> lists,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unreadable) {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unreadable,
+            long number) {
+        boolean hasTwoCopies() {
+            return number > 0;
+        }
+
+        List<String> unreadableUnder(String prefix) {
+            String start = " of " + Json.compact(prefix).replaceFirst("\"$", "");
+            return unreadable.stream().filter(what -> what.contains(start)).toList();
+        }
+
+        boolean lacksAVersionOf(String object) {
+            return unreadable.stream().anyMatch(what -> what.endsWith(" of " + Json.compact(object)));
+        }
+    }
 
     /** The oldest first, whether or not they are complete. */
     List<String> names() throws IOException {
@@ -80,38 +103,45 @@ record Backups(Storage storage) {
         return NAME.format(earliest.plusMillis(Math.floorMod(part.number() - earliest.toEpochMilli(), part.count())));
     }
 
-    /** Nothing if the backup did not finish. */
-    Optional<SavedFile> manifestFileOf(String backup) throws IOException {
-        return filesOf(backup, MANIFEST).stream().findAny();
+    /** None if the backup did not finish. */
+    List<SavedFile> manifestFilesOf(String backup) throws IOException {
+        return filesOf(backup, MANIFEST);
     }
 
-    /** Nothing if it is damaged either, so that a new backup can always be made. */
-    Optional<SavedFile> soundManifestFileOf(String backup) throws IOException {
-        return manifestFileOf(backup).filter(this::isSound);
-    }
-
-    /** Its content is shared with other backups, and is not read. */
-    boolean hasSoundListsAndModules(Manifest manifest) {
-        return Stream.concat(manifest.lists().stream(), manifest.modules().values().stream())
-                .allMatch(this::isSound);
-    }
-
-    private boolean isSound(SavedFile file) {
-        try {
-            file.copyTo(storage, OutputStream.nullOutputStream());
-            return true;
-        } catch (CommandException damage) {
-            System.err.println("driftwood: " + damage.getMessage());
-            return false;
+    /** Nothing if the backup did not finish, or its manifest is damaged. */
+    Optional<Manifest> manifestOf(String backup) throws IOException {
+        Optional<Manifest> manifest = manifestFilesOf(backup).stream()
+                .flatMap(file -> duplicated(file).read().stream())
+                .findFirst()
+                .map(text -> Json.parse(text, Manifest.class));
+        if (manifest.filter(read -> read.format() != FORMAT).isPresent()) {
+            throw new CommandException("the backup " + backup + " was written by a later release");
         }
+        return manifest;
     }
 
-    Manifest read(SavedFile manifest) {
-        Manifest read = Json.parse(manifest.readText(storage), Manifest.class);
-        if (read.format() != FORMAT) {
-            throw new CommandException(manifest.name() + " was written by a later release");
-        }
-        return read;
+    /** Stands in for one that is lost. It has the buckets without their settings, and no other entry of the catalog. */
+    Manifest manifestFromLists(String backup) throws IOException {
+        List<SavedFile> lists = listsOf(backup);
+        var sizes = new LongSummaryStatistics();
+        var buckets = new LinkedHashSet<CatalogEntry>();
+        readableVersionsIn(lists, _ -> {}).forEach(saved -> {
+            sizes.accept(saved.version().size());
+            buckets.add(new CatalogEntry("buckets", saved.bucket(), "", ""));
+        });
+        String began = NAME.parse(backup, Instant::from).toString();
+        return new Manifest(
+                FORMAT,
+                0,
+                began,
+                "",
+                sizes.getCount(),
+                sizes.getSum(),
+                List.copyOf(buckets),
+                Map.of(),
+                lists,
+                List.of(),
+                0);
     }
 
     /** As far as the backup came. */
@@ -119,129 +149,80 @@ record Backups(Storage storage) {
         return filesOf(backup, LIST + "-\\d+");
     }
 
-    List<SavedVersion> versionsIn(SavedFile list) {
-        return list.readText(storage)
-                .lines()
-                .map(line -> Json.parse(line, SavedVersion.class))
+    DuplicatedFile duplicated(SavedFile listOrManifest) {
+        return new DuplicatedFile(storage, listOrManifest);
+    }
+
+    List<DuplicatedFile> indexFilesOf(String backup, Manifest manifest) throws IOException {
+        return Stream.concat(manifestFilesOf(backup).stream(), manifest.lists().stream())
+                .map(this::duplicated)
                 .toList();
     }
 
+    /** It throws at a list that is damaged. */
     Stream<SavedVersion> versionsIn(List<SavedFile> lists) {
-        return lists.stream().flatMap(list -> versionsIn(list).stream());
+        return lists.stream().flatMap(this::versionsIn);
+    }
+
+    private Stream<SavedVersion> versionsIn(SavedFile list) {
+        return duplicated(list).require().lines().map(line -> Json.parse(line, SavedVersion.class));
+    }
+
+    /** A damaged list is passed over, so that a new backup can always be made. */
+    Stream<SavedVersion> readableVersionsOf(String backup) throws IOException {
+        return readableVersionsIn(listsOf(backup), fault -> System.err.println("driftwood: " + fault));
+    }
+
+    Stream<SavedVersion> readableVersionsIn(List<SavedFile> lists, Consumer<String> faults) {
+        return lists.stream().flatMap(list -> {
+            try {
+                return versionsIn(list);
+            } catch (SavedFile.Damage damage) {
+                faults.accept(String.valueOf(damage.getMessage()));
+                return Stream.empty();
+            }
+        });
     }
 
     SavedFile writeList(String backup, int number, List<SavedVersion> versions) throws IOException {
         String text = versions.stream().map(Json::compact).collect(Collectors.joining("\n"));
-        return SavedFile.write(
+        return DuplicatedFile.write(
                 storage,
                 text,
                 hash -> fileIn(backup, String.format(Locale.ROOT, "%s-%08d-%s.jsonl", LIST, number, hash)));
     }
 
     void complete(String backup, Manifest manifest) throws IOException {
-        // Another run may have taken this one for abandoned, and removed what it relies on.
-        if (!names().getLast().equals(backup) || !listsOf(backup).equals(manifest.lists())) {
+        // A later run may have removed this one, and what it relies on.
+        if (names().stream().anyMatch(other -> other.compareTo(backup) > 0)) {
             throw new CommandException("another backup to the same place began meanwhile. Run one at a time");
         }
-        SavedFile.write(storage, Json.pretty(manifest), hash -> fileIn(backup, MANIFEST + "-" + hash + ".json"));
+        for (SavedFile list : manifest.lists()) {
+            if (duplicated(list).read().isEmpty()) {
+                throw new CommandException("the place does not give back " + list.name() + " as it was written");
+            }
+        }
+        var _ = DuplicatedFile.write(
+                storage, Json.pretty(manifest), hash -> fileIn(backup, MANIFEST + "-" + hash + ".json"));
+    }
+
+    static String folderOf(String backup) {
+        return FOLDER + "/" + backup;
     }
 
     static String fileIn(String backup, String name) {
-        return FOLDER + "/" + backup + "/" + name;
+        return folderOf(backup) + "/" + name;
     }
 
-    /**
-     * Removes all but so many whole backups, the newest of which the caller has just completed.
-     *
-     * <p><b>Why no other run loses by it.</b> Each writes a list before it looks for content. One with an earlier name can no longer complete.
-     * One with a later name is either seen here, or finds this backup complete and relies on no older one.
-     *
-     * @return false if a later backup has begun, and nothing was removed
-     */
-    boolean prune(String own, int keep) throws IOException {
-        List<String> drafts = storage.list(DRAFTS);
-        List<String> names = names();
-        if (!names.getLast().equals(own)) {
-            return false;
-        }
-        var kept = new ArrayList<Manifest>();
-        var unwanted = new ArrayList<String>();
-        for (String name : names.reversed()) {
-            long whole = kept.stream()
-                    .filter(manifest -> manifest.unreadable().isEmpty())
-                    .count();
-            if (whole == keep || manifestFileOf(name).isEmpty()) {
-                unwanted.add(name);
-            } else {
-                // One that is damaged or lacks something does not count, and stays until enough whole ones are newer.
-                soundManifestFileOf(name)
-                        .map(this::read)
-                        .filter(this::hasSoundListsAndModules)
-                        .ifPresent(kept::add);
-            }
-        }
-        for (String name : unwanted) {
-            remove(name, kept);
-        }
-        for (String draft : drafts) {
-            storage.delete(DRAFTS + "/" + draft);
-        }
-        return true;
-    }
-
-    /**
-     * Removes a backup, and the content that none of the kept ones has. Its manifest goes first and its lists last, so a removal that is
-     * cut short leaves an unfinished backup, which the next one removes.
-     */
-    void remove(String backup, List<Manifest> kept) throws IOException {
-        for (SavedFile manifest : filesOf(backup, MANIFEST)) {
-            storage.delete(manifest.name());
-        }
-        List<VersionCursor> others = cursorsIn(kept);
-        for (var versions = readableVersionsOf(backup).iterator(); versions.hasNext(); ) {
-            SavedVersion version = versions.next();
-            // Runs that began together may have put their lists in one folder.
-            if (others.stream().anyMatch(other -> other.hasPassed(version))) {
-                others = cursorsIn(kept);
-            }
-            if (others.stream().allMatch(other -> other.find(version).isEmpty())) {
-                storage.delete(version.contentName());
-            }
-        }
-        for (String file : storage.list(FOLDER + "/" + backup)) {
-            storage.delete(fileIn(backup, file));
-        }
-        storage.delete(FOLDER + "/" + backup);
-    }
-
-    private List<VersionCursor> cursorsIn(List<Manifest> manifests) {
-        return manifests.stream()
-                .map(manifest -> new VersionCursor(versionsIn(manifest.lists())))
-                .toList();
-    }
-
-    /** A damaged list is passed over, so that a new backup can always be made. */
-    Stream<SavedVersion> readableVersionsOf(String backup) throws IOException {
-        return listsOf(backup).stream().flatMap(list -> {
-            try {
-                return versionsIn(list).stream();
-            } catch (CommandException damage) {
-                System.err.println("driftwood: " + damage.getMessage());
-                return Stream.empty();
-            }
-        });
-    }
-
+    /** Those of which either copy is there. */
     private List<SavedFile> filesOf(String backup, String kind) throws IOException {
-        var files = new ArrayList<SavedFile>();
-        Pattern pattern = Pattern.compile(kind + "-(\\w+)\\.jsonl?");
-        for (String file : storage.list(FOLDER + "/" + backup)) {
-            Matcher hash = pattern.matcher(file);
-            if (hash.matches()) {
-                String name = fileIn(backup, file);
-                files.add(new SavedFile(name, storage.size(name).orElse(0), hash.group(1)));
-            }
-        }
-        return files;
+        Pattern pattern = Pattern.compile("(?:" + DuplicatedFile.SECOND + ")?(" + kind + "-(\\w+)\\.jsonl?)");
+        return storage.list(folderOf(backup)).stream()
+                .map(pattern::matcher)
+                .filter(Matcher::matches)
+                .map(file -> new SavedFile(fileIn(backup, file.group(1)), SavedFile.UNKNOWN_SIZE, file.group(2)))
+                .distinct()
+                .sorted(Comparator.comparing(SavedFile::name))
+                .toList();
     }
 }

@@ -5,12 +5,10 @@ import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
-import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,24 +17,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Puts one backup into a cluster. It replaces no object, and passes over what an earlier run has restored. */
-record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest manifest) {
+/** Puts what is sound in one backup into a new cluster. It replaces no object, and passes over what an earlier run has restored. */
+record RestoreRun(Nodes nodes, RestoreSource source) {
     private static final Duration DEPLOYMENT_WAIT = Duration.ofHours(1);
 
-    /** Accepts the versions that the cluster lacks. They must be offered in the backup's order. */
-    Predicate<SavedVersion> isLacking() {
-        var cursors = new HashMap<String, VersionCursor>();
-        return saved -> cursors.computeIfAbsent(saved.bucket(), this::presentIn)
-                .find(saved)
-                .isEmpty();
-    }
-
-    private VersionCursor presentIn(String bucket) {
-        return new VersionCursor(
-                nodes.versions(bucket, "").map(version -> new SavedVersion(bucket, version, List.of())));
-    }
-
     void restoreObjects(Predicate<SavedVersion> which) {
+        Backups.Manifest manifest = source.manifest();
         Set<String> incomplete = manifest.catalog().stream()
                 .filter(Backups.CatalogEntry::isBucket)
                 .gather(nodes.concurrently((Backups.CatalogEntry bucket) -> Optional.of(bucket.name())
@@ -48,12 +34,13 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
                 .filter(bucket -> nodes.versions(bucket, "").findAny().isPresent())
                 .collect(Collectors.toSet());
         try (var progress = new Progress("restored", " of " + Progress.amount(manifest.versions(), manifest.bytes()))) {
-            backups.versionsIn(manifest.lists())
-                    .filter(which.and(saved -> incomplete.contains(saved.bucket())))
-                    .gather(Version.byObject(SavedVersion::object))
-                    .gather(nodes.concurrently(versions -> restoreObject(
-                            versions.reversed(),
-                            begun.contains(versions.getFirst().bucket()))))
+            source.objects(which)
+                    .gather(nodes.concurrently(
+                            versions -> incomplete.contains(versions.getFirst().bucket())
+                                    ? restoreObject(
+                                            versions.reversed(),
+                                            begun.contains(versions.getFirst().bucket()))
+                                    : reportDamage(versions)))
                     .flatMap(List::stream)
                     .forEach(saved -> progress.add(saved.version()));
         }
@@ -61,7 +48,7 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
 
     /** Restores the catalog, once every object is there, and the buckets' policies and rules last. Returns what is left for its user to do. */
     List<String> finish() {
-        List<String> leftToDo = manifest.catalog().stream()
+        List<String> leftToDo = source.manifest().catalog().stream()
                 .sorted(Comparator.comparing(Backups.CatalogEntry::isBucket))
                 .map(Backups.CatalogEntry::section)
                 .distinct()
@@ -72,8 +59,9 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
     }
 
     private List<String> restore(String section) {
-        return manifest.catalog().stream()
+        return source.manifest().catalog().stream()
                 .filter(entry -> entry.section().equals(section))
+                .map(source::checked)
                 .gather(nodes.concurrently(this::restoreEntry))
                 .flatMap(Optional::stream)
                 .toList();
@@ -91,18 +79,37 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
     }
 
     private JsonNode send(Backups.CatalogEntry entry, String query) {
-        String target = "/v1/backup/catalog?backup=" + NodeClient.escape(name + " of the cluster " + manifest.cluster())
-                + query;
-        List<SavedFile> module =
-                Stream.ofNullable(manifest.modules().get(entry.module())).toList();
+        String target = "/v1/backup/catalog?backup="
+                + NodeClient.escape(
+                        source.name() + " of the cluster " + source.manifest().cluster()) + query;
+        List<SavedFile> module = Stream.ofNullable(source.manifest().modules().get(entry.module()))
+                .toList();
         module.forEach(_ -> System.err.println("driftwood: deploying " + entry.name()));
         Response reply =
                 Replies.require(nodes.send(node -> (module.isEmpty() ? node : node.withTimeout(DEPLOYMENT_WAIT))
-                        .send("POST", target, body(entry, module))));
+                        .send("POST", target, source.body(entry, module))));
         return reply.json();
     }
 
-    /** @param versions the oldest first */
+    /** An earlier run has finished their bucket, so nothing is written. What it had to leave out is named again. */
+    private List<SavedVersion> reportDamage(List<SavedVersion> versions) {
+        for (SavedVersion saved : versions) {
+            source.faultOf(saved)
+                    .filter(_ -> nodes
+                            .versionsOf(saved.bucket(), saved.version().key())
+                            .stream()
+                            .noneMatch(present ->
+                                    present.identity().equals(saved.version().identity())))
+                    .ifPresent(source::report);
+        }
+        return versions;
+    }
+
+    /**
+     * Returns those that the cluster has afterwards.
+     *
+     * @param versions the oldest first
+     */
     private List<SavedVersion> restoreObject(List<SavedVersion> versions, boolean mayHaveBegun) {
         SavedVersion oldest = versions.getFirst();
         List<Version> present = mayHaveBegun
@@ -113,45 +120,47 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
                 .max()
                 .orElseThrow();
         long follows = present.isEmpty() ? 0 : present.getLast().number();
-        for (int i = 0; i < versions.size(); i++) {
-            SavedVersion next = versions.get(i);
-            if (i >= present.size()) {
-                long replaced = i > 0
-                        ? versions.get(i - 1).version().noncurrentMillis()
-                        : next.version().hadPredecessor() ? next.version().modifiedMillis() : 0;
-                BodyPublisher body = body(
-                        Map.of(
-                                "version",
-                                next.version(),
-                                "follows",
-                                follows,
-                                "highest",
-                                highest,
-                                "replaced_millis",
-                                replaced),
-                        next.content());
-                Response reply =
-                        nodes.send(node -> Nodes.forBytes(node, next.version().size())
-                                .send("POST", "/v1/backup/versions" + NodeClient.path(next.bucket()), body));
-                if (Nodes.hasError(reply, "precondition_failed")) {
-                    // An earlier send may have applied.
-                    return restoreObject(versions, true);
-                }
-                follows = Replies.require(reply).json().path("number").asLong();
-            } else if (!present.get(i).identity().equals(next.version().identity())) {
-                throw new CommandException("this cluster has another " + next.object()
-                        + " than the backup. Delete it with its versions, and restore again");
+        var restored = new ArrayList<SavedVersion>();
+        var leftOut = new ArrayList<String>();
+        for (SavedVersion next : versions) {
+            boolean isPassed = restored.size() < present.size();
+            if (isPassed
+                    && present.get(restored.size())
+                            .identity()
+                            .equals(next.version().identity())) {
+                restored.add(next);
+                continue;
             }
+            Optional<String> fault = source.faultOf(next);
+            if (fault.isPresent() || isPassed) {
+                leftOut.add(fault.orElse(next.object() + ": an earlier run had to leave out an old version"));
+                continue;
+            }
+            Response reply = sendVersion(next, restored, follows, highest);
+            if (Nodes.hasError(reply, "precondition_failed")) {
+                // An earlier send may have applied.
+                return restoreObject(versions, true);
+            }
+            follows = Replies.require(reply).json().path("number").asLong();
+            restored.add(next);
         }
-        return versions;
+        if (restored.size() < Math.min(present.size(), versions.size())) {
+            throw new CommandException("this cluster has another " + oldest.object()
+                    + " than the backup. Delete it with its versions, and restore again");
+        }
+        leftOut.forEach(source::report);
+        return restored;
     }
 
-    private BodyPublisher body(Object description, List<SavedFile> content) {
-        return BodyPublishers.concat(Stream.concat(
-                        Stream.of(BodyPublishers.ofString(Json.compact(description) + "\n")),
-                        content.stream()
-                                .map(file -> BodyPublishers.fromPublisher(
-                                        BodyPublishers.ofInputStream(() -> file.open(backups.storage())), file.size())))
-                .toArray(BodyPublisher[]::new));
+    private Response sendVersion(SavedVersion next, List<SavedVersion> earlier, long follows, long highest) {
+        Version version = next.version();
+        long replaced = !earlier.isEmpty()
+                ? earlier.getLast().version().noncurrentMillis()
+                : version.hadPredecessor() ? version.modifiedMillis() : 0;
+        BodyPublisher body = source.body(
+                Map.of("version", version, "follows", follows, "highest", highest, "replaced_millis", replaced),
+                next.content());
+        return nodes.send(node -> Nodes.forBytes(node, version.size())
+                .send("POST", "/v1/backup/versions" + NodeClient.path(next.bucket()), body));
     }
 }

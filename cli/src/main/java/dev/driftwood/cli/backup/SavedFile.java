@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,10 +15,21 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** A file of a backup, with what it takes to tell that it is whole. */
 record SavedFile(String name, long size, String sha256) {
+    /** The size of a file that is known only by its name. */
+    static final long UNKNOWN_SIZE = -1;
+
+    /** The file is missing, cannot be read, or has other bytes than were written. */
+    static final class Damage extends CommandException {
+        Damage(String message) {
+            super(message);
+        }
+    }
+
     SavedFile {
         if (!name.matches("[\\w-]+(/[\\w-]+)*(\\.jsonl?)?")) {
             throw new IllegalArgumentException("a backup has no file named " + name);
@@ -41,6 +53,17 @@ record SavedFile(String name, long size, String sha256) {
         return publish(storage, Files.writeString(storage.newDraft(), text), nameForHash);
     }
 
+    void copyAs(Storage storage, String other) throws IOException {
+        Path draft = storage.newDraft();
+        try (OutputStream out = Files.newOutputStream(draft);
+                InputStream in = open(storage)) {
+            in.transferTo(out);
+            storage.publish(draft, other);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
     static String sha256(String text) {
         return HexFormat.of().formatHex(newDigest().digest(text.getBytes(StandardCharsets.UTF_8)));
     }
@@ -51,12 +74,25 @@ record SavedFile(String name, long size, String sha256) {
         return bytes.toString(StandardCharsets.UTF_8);
     }
 
-    /** Throws if it is missing or damaged. */
-    void copyTo(Storage storage, OutputStream out) {
+    /** Reads all of it. A bad read is made once more, since the fault may have been in the transfer. */
+    Optional<String> faultIn(Storage storage) {
+        return faultOfOneRead(storage).flatMap(_ -> faultOfOneRead(storage));
+    }
+
+    private Optional<String> faultOfOneRead(Storage storage) {
+        try {
+            copyTo(storage, OutputStream.nullOutputStream());
+            return Optional.empty();
+        } catch (Damage damage) {
+            return Optional.ofNullable(damage.getMessage());
+        }
+    }
+
+    private void copyTo(Storage storage, OutputStream out) {
         try (InputStream in = open(storage)) {
             in.transferTo(out);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw failure(e);
         }
     }
 
@@ -64,11 +100,17 @@ record SavedFile(String name, long size, String sha256) {
     InputStream open(Storage storage) {
         try {
             return new Checked(storage.open(name), this);
-        } catch (NoSuchFileException _) {
-            throw new CommandException(name + " is missing");
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw failure(e);
         }
+    }
+
+    private RuntimeException failure(IOException cause) {
+        return switch (cause) {
+            case AccessDeniedException _ -> new UncheckedIOException(cause);
+            case NoSuchFileException _ -> new Damage(name + " is missing");
+            default -> new Damage(name + " cannot be read: " + cause.getMessage());
+        };
     }
 
     private static MessageDigest newDigest() {
@@ -81,13 +123,12 @@ record SavedFile(String name, long size, String sha256) {
 
     private static final class Checked extends DigestInputStream {
         private final SavedFile file;
-        private long left;
+        private long length;
         private boolean isChecked;
 
         Checked(InputStream in, SavedFile file) {
             super(in, newDigest());
             this.file = file;
-            this.left = file.size;
         }
 
         @Override
@@ -99,12 +140,13 @@ record SavedFile(String name, long size, String sha256) {
         @Override
         public int read(byte[] into, int offset, int most) throws IOException {
             int count = super.read(into, offset, most);
-            left -= Math.max(count, 0);
-            if (left < 0 || (!isChecked && (count < 0 || left == 0))) {
+            length += Math.max(count, 0);
+            boolean isAtItsEnd = count < 0 || (file.size != UNKNOWN_SIZE && length >= file.size);
+            if (isAtItsEnd && (count > 0 || !isChecked)) {
                 isChecked =
-                        left == 0 && HexFormat.of().formatHex(digest.digest()).equals(file.sha256);
+                        !isChecked && HexFormat.of().formatHex(digest.digest()).equals(file.sha256);
                 if (!isChecked) {
-                    throw new CommandException(file.name + " is damaged");
+                    throw new Damage(file.name + " is damaged");
                 }
             }
             return count;

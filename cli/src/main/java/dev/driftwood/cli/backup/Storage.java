@@ -15,7 +15,7 @@ interface Storage {
     /** Returns once the file is durable under that name. */
     void publish(Path draft, String name) throws IOException;
 
-    /** @throws NoSuchFileException if there is no such file */
+    /** If there is no such file, this or the first read throws {@link NoSuchFileException}. */
     InputStream open(String name) throws IOException;
 
     OptionalLong size(String name) throws IOException;

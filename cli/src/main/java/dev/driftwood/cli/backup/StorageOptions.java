@@ -1,5 +1,6 @@
 package dev.driftwood.cli.backup;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,9 +8,13 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -57,13 +62,25 @@ final class StorageOptions {
         if (endpoint.filter(url -> url.getHost() == null).isPresent() || !place.matches(S3 + "[^/].*")) {
             throw new CommandException("name a store as in s3://BUCKET/PREFIX --endpoint https://store.example:9000");
         }
+        return openStore(
+                place,
+                AwsCredentialsProviderChain.of(
+                        EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create()),
+                MonotonicClock.SYSTEM);
+    }
+
+    /** Uploads are plain, since some stores keep the framing of chunks and trailers as content. */
+    Storage openStore(String place, AwsCredentialsProvider keys, MonotonicClock clock) {
         S3ClientBuilder s3 = S3Client.builder()
                 .region(Region.of(region))
                 .forcePathStyle(endpoint.isPresent())
-                .credentialsProvider(AwsCredentialsProviderChain.of(
-                        EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create()));
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+                .overrideConfiguration(client -> client.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .credentialsProvider(keys);
         endpoint.ifPresent(s3::endpointOverride);
         String[] parts = (place.substring(S3.length()).replaceFirst("/+$", "") + "/").split("/", 2);
-        return new S3Storage(s3.build(), parts[0], parts[1]);
+        return new S3Storage(s3.build(), parts[0], parts[1], clock);
     }
 }

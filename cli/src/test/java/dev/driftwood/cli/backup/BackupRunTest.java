@@ -17,8 +17,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +47,7 @@ class BackupRunTest implements MonotonicClock {
 
     private volatile long downUntilNanos;
     private volatile boolean isListed;
+    private long scrubbedBytes = Scrub.USUAL_BYTES;
     private HttpServer node;
     private Backups backups;
 
@@ -120,7 +124,7 @@ class BackupRunTest implements MonotonicClock {
         String lacking = begin().run().backup();
         keys = List.of("f");
 
-        assertThat(backups.prune(begin().run().backup(), 2)).isTrue();
+        assertThat(new Pruning(backups).keep(2, begin().run().backup())).isEmpty();
 
         assertThat(contentOf(whole)).containsExactly("a", "b", "c");
         assertThat(contentOf(lacking)).containsExactly("e");
@@ -133,23 +137,120 @@ class BackupRunTest implements MonotonicClock {
         String first = begin().run().backup();
         BackupRun second = begin();
 
-        assertThat(backups.prune(first, 1)).isFalse();
+        assertThat(new Pruning(backups).keep(1, first)).isPresent();
 
         assertThat(contentOf(old)).containsExactly("a", "b", "c");
         String last = second.run().backup();
-        assertThat(backups.prune(last, 1)).isTrue();
+        assertThat(new Pruning(backups).keep(1, last)).isEmpty();
         assertThat(backups.names()).containsExactly(last);
         assertThat(contentOf(last)).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped", "cut short", "longer", "missing"})
+    void theNextBackupReplacesAnyOneBadFile(String damage) throws IOException {
+        String first = begin().run().backup();
+
+        for (Path file : files()) {
+            byte[] sound = Files.readAllBytes(file);
+            byte[] bad = Arrays.copyOf(
+                    sound,
+                    damage.equals("cut short") ? sound.length / 2 : sound.length + (damage.equals("longer") ? 1 : 0));
+            if (damage.equals("flipped") && bad.length > 0) {
+                bad[0] ^= 1;
+            }
+            Files.write(file, bad);
+            if (damage.equals("missing")) {
+                Files.delete(file);
+            }
+
+            var _ = begin().run();
+
+            assertThat(file).hasBinaryContent(sound);
+        }
+        assertThat(contentOf(first)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aPlaceTooLargeToReadEachTimeIsReadInShares() throws IOException {
+        keys = List.of("abcdefghijklmnopqrst".split(""));
+        scrubbedBytes = 0;
+        String first = begin().run().backup();
+        for (Path file : files()) {
+            if (file.toString().contains("/content/")) {
+                Files.writeString(file, "?");
+            }
+        }
+
+        for (int run = 0; run < Scrub.ROUNDS; run++) {
+            assertThat(begin().run().copiedVersions()).isLessThan(keys.size() / 2);
+        }
+
+        assertThat(contentOf(first)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"list", "open"})
+    void aBackupThatThePlaceDoesNotShowForAWhileIsNotRemoved(String lagging) throws IOException {
+        var made = new LinkedHashMap<String, List<String>>();
+        for (String key : List.of("a", "b", "c")) {
+            keys = List.of(key);
+            made.put(begin().run().backup(), keys);
+        }
+
+        for (String hidden : made.keySet()) {
+            InvocationHandler lag = (_, method, arguments) -> {
+                if (!method.getName().equals(lagging)
+                        || !arguments[0].toString().contains(hidden)) {
+                    return method.invoke(backups.storage(), arguments);
+                }
+                if (lagging.equals("open")) {
+                    throw new NoSuchFileException(hidden);
+                }
+                return backups.storage().list((String) arguments[0]).stream()
+                        .filter(file -> !file.contains("manifest"))
+                        .toList();
+            };
+            var _ = new Pruning(new Backups((Storage)
+                            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, lag)))
+                    .keep(3, made.lastEntry().getKey());
+        }
+
+        for (var backup : made.entrySet()) {
+            assertThat(contentOf(backup.getKey())).isEqualTo(backup.getValue());
+        }
+    }
+
+    @Test
+    void anotherClustersBackupThatShowsUpLateIsNotRemoved() throws IOException {
+        String foreign = "20200101T000000-000Z";
+        String own = begin().run().backup();
+        var manifest =
+                new Backups.Manifest(Backups.FORMAT, 2, "", "", 0, 0, List.of(), Map.of(), List.of(), List.of(), 1);
+        var _ = SavedFile.write(
+                backups.storage(),
+                Json.compact(manifest),
+                hash -> Backups.fileIn(foreign, "manifest-" + hash + ".json"));
+
+        assertThat(new Pruning(backups).keep(1, own)).get().asString().contains("another cluster");
+
+        assertThat(backups.names()).containsExactly(foreign, own);
+    }
+
+    private List<Path> files() throws IOException {
+        try (var all = Files.walk(((FolderStorage) backups.storage()).root())) {
+            return all.filter(Files::isRegularFile).toList();
+        }
     }
 
     private BackupRun begin() throws IOException {
         var client = new NodeClient(
                 URI.create("http://127.0.0.1:" + node.getAddress().getPort()), "token");
-        return new BackupRun(new Nodes(List.of(client), this), backups, Optional.empty());
+        return new BackupRun(new Nodes(List.of(client), this), backups, Optional.empty(), scrubbedBytes);
     }
 
     private Backups.Manifest manifestOf(String name) throws IOException {
-        return backups.read(backups.manifestFileOf(name).orElseThrow());
+        return backups.manifestOf(name).orElseThrow();
     }
 
     private List<String> contentOf(String name) throws IOException {

@@ -31,10 +31,7 @@ class BackupsTest {
         var _ = backups.writeList(PARTS, 1, List.of(versions.get(0), versions.get(2), versions.get(4)));
         SavedFile kept = backups.writeList("20270102T000000-000Z", 0, versions.subList(0, 4));
 
-        backups.remove(
-                PARTS,
-                List.of(new Backups.Manifest(
-                        Backups.FORMAT, 1, "", "", 4, 4, List.of(), Map.of(), List.of(kept), List.of())));
+        new Pruning(backups).remove(PARTS, List.of(List.of(kept)));
 
         assertThat(versions)
                 .filteredOn(version ->

@@ -11,6 +11,7 @@ import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
@@ -22,6 +23,7 @@ import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Versioning;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.time.Duration;
@@ -74,6 +76,12 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                                 BackupRequests.inBackground(this::restore))
                         .accepting(AcceptedInputs.NONE.withBody()),
                 Endpoint.of(
+                                "restore_absent",
+                                "POST",
+                                "/v1/backup/absent/{bucket}",
+                                BackupRequests.inBackground(this::restoreIfAbsent))
+                        .accepting(AcceptedInputs.NONE.withBody()),
+                Endpoint.of(
                                 "back_up_content",
                                 "GET",
                                 "/v1/backup/content/{object}",
@@ -92,9 +100,7 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                 true);
         call.caller().requireReadVersions(keys.bucket() + "/" + (query.has("one_key") ? keys.after() : keys.prefix()));
         Deadline deadline = Api.deadline();
-        if (store.bucket(keys.bucket(), deadline).isEmpty()) {
-            throw ErrorCode.NO_SUCH_BUCKET.because("The bucket " + keys.bucket() + " does not exist.");
-        }
+        requireBucket(keys.bucket(), deadline);
         long before = number(query, "before");
         List<ObjectVersion> listed = query.has("one_key")
                 ? store.versioning().before(ObjectName.of(keys.bucket(), keys.after()), before, PAGE_VERSIONS, deadline)
@@ -203,14 +209,53 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                             Channels.newChannel(call.request().body()),
                             Api.PATIENCE)
                     : new WriteResult.ConditionFailed(true);
-            return switch (result) {
-                case WriteResult.Written written -> Json.response(200, Map.of("number", written.version()));
-                case WriteResult.Rejected(var reason) ->
-                    throw ErrorCode.INVALID_REQUEST.because(name + " cannot be restored: " + reason.message() + ".");
-                default ->
-                    throw ErrorCode.PRECONDITION_FAILED.because(
-                            "The newest version of " + name + " is not the one that this follows.");
-            };
+            return replyTo(name, result, "The newest version of " + name + " is not the one that this follows.");
+        }
+    }
+
+    /** For a bucket in use. Any write to the key while the bytes arrive wins, even one that is deleted again. */
+    private Response restoreIfAbsent(Endpoint.Call call) throws IOException {
+        try (var _ = call.admission().admit(HttpExchange.BODY_BUFFER_BYTES)) {
+            VersionDescription wanted = BackupRequests.readFirstLine(call.request(), VersionDescription.class);
+            ObjectName name = ObjectName.of(call.variable(), wanted.key());
+            requireBucket(name.bucket(), Api.deadline());
+            KeyStamp stamp = store.lookUp(name, Api.deadline()).stamp();
+            WriteResult result = new WriteResult.ConditionFailed(true);
+            if (stamp.exists()) {
+                // A client that is still sending would miss the refusal.
+                call.request().body().transferTo(OutputStream.nullOutputStream());
+            } else {
+                // A key's versions stay in the order of their dates.
+                long earliestMillis = store.versioning().before(name, Long.MAX_VALUE, 1, Api.deadline()).stream()
+                        .mapToLong(marker -> marker.modified().toEpochMilli())
+                        .findAny()
+                        .orElse(0);
+                result = store.put(
+                        wanted.toPutInUse(name, new Condition.Unchanged(stamp), earliestMillis),
+                        Channels.newChannel(call.request().body()),
+                        Api.PATIENCE);
+            }
+            if (result instanceof WriteResult.ConditionFailed
+                    && store.lookUp(name, Api.deadline()).stamp().version() == 0) {
+                // The shard has forgotten a deleted key meanwhile, which may or may not have been this one.
+                throw ErrorCode.SLOW_DOWN.because(name + " may have changed. Send it again.");
+            }
+            return replyTo(name, result, name + " is not absent, or has changed meanwhile.");
+        }
+    }
+
+    private static Response replyTo(ObjectName name, WriteResult result, String refusal) throws RequestFailure {
+        return switch (result) {
+            case WriteResult.Written written -> Json.response(200, Map.of("number", written.version()));
+            case WriteResult.Rejected(var reason) ->
+                throw ErrorCode.INVALID_REQUEST.because(name + " cannot be restored: " + reason.message() + ".");
+            default -> throw ErrorCode.PRECONDITION_FAILED.because(refusal);
+        };
+    }
+
+    private void requireBucket(String bucket, Deadline deadline) throws RequestFailure {
+        if (store.bucket(bucket, deadline).isEmpty()) {
+            throw ErrorCode.NO_SUCH_BUCKET.because("The bucket " + bucket + " does not exist.");
         }
     }
 

@@ -50,6 +50,17 @@ record VersionDescription(
                 version.metadata().with(Map.of(SelfMoveGuard.ATTRIBUTE, "")).user());
     }
 
+    /** It takes the key's next number, and has an id if the bucket's versioning gives one. */
+    PutRequest toPutInUse(ObjectName name, Condition condition, long earliestMillis) {
+        Instant modified = Instant.ofEpochMilli(Math.max(modifiedMillis, earliestMillis));
+        return new PutRequest(
+                name,
+                new Metadata(contentType, metadata),
+                condition,
+                Map::of,
+                Optional.of(new Original(etag, modified, true, false, 0, 0, new Absence(0, 0))));
+    }
+
     PutRequest toPut(String bucket, Condition condition, long newNumber, long replacedMillis) {
         return new PutRequest(
                 ObjectName.of(bucket, key),

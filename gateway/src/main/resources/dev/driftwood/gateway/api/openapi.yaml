@@ -629,6 +629,22 @@ paths:
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup/absent/{bucket}:
+    post:
+      operationId: restore_absent
+      summary: Write an object with its ETag if its key is absent, and fire no trigger
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        description: One line of JSON, and then the bytes
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backup/content/{object}:
     get:
       operationId: back_up_content
