@@ -3,7 +3,10 @@
 // Usage: node server.js SITE.json
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Gallery } from "./gallery.js";
+
+const SORT_INTERVAL_MS = 10_000;
 
 const site = JSON.parse(await readFile(process.argv[2], "utf8"));
 const gallery = new Gallery(site);
@@ -11,6 +14,7 @@ const gallery = new Gallery(site);
 const json = async (value) => ({ type: "application/json", body: JSON.stringify(await value) });
 const file = async (name, type) => ({ type, body: await readFile(new URL(`public/${name}`, import.meta.url)) });
 
+const UPLOAD = "(\\d{13}-[0-9a-f]{16})";
 const ID = "(\\d{13}-[0-9a-f]{16}-(?:photo|clip))";
 /** @type {[string, (part: string) => Promise<{status?: number, type?: string, body: string | Buffer}>][]} */
 const ROUTES = [
@@ -19,8 +23,8 @@ const ROUTES = [
   ["GET /(page|player|upload)\\.js", (name) => file(`${name}.js`, "text/javascript")],
   ["GET /hls\\.js", () => file("../node_modules/hls.js/dist/hls.light.mjs", "text/javascript")],
   ["GET /api/node", () => json(gallery.node())],
-  ["POST /api/uploads/(photo|clip)", (kind) => json(gallery.newUpload(kind))],
-  [`GET /api/uploads/${ID}`, (id) => json(gallery.progress(id))],
+  ["POST /api/uploads", () => json(gallery.uploads.newForm())],
+  [`GET /api/uploads/${UPLOAD}`, (upload) => json(gallery.progress(upload))],
   [`GET /api/items(?:\\?after=${ID})?`, (after) => json(gallery.page(after))],
   [`GET /api/items/${ID}/facts`, (id) => json(gallery.facts(id))],
 ];
@@ -35,10 +39,20 @@ async function answer({ method, url }) {
 }
 
 const { hostname, port } = new URL(site.origin);
-createServer(async (request, response) => {
+const server = createServer(async (request, response) => {
   const { status = 200, type = "text/plain", body } = await answer(request).catch((error) => {
     console.error(`${request.method} ${request.url}: ${error.message}`);
     return { status: 503, type: "text/plain", body: "The cluster did not answer." };
   });
   response.writeHead(status, { "Content-Type": `${type}; charset=utf-8`, "Cache-Control": "no-store" }).end(body);
-}).listen(Number(port || 80), hostname, () => console.log(`The gallery is at ${site.origin}`));
+});
+server.on("error", (error) => {
+  console.error(`The gallery cannot be served at ${site.origin}, so choose another port: ${error.message}`);
+  process.exit(1);
+});
+server.listen(Number(port || 80), hostname, () => console.log(`The gallery is at ${site.origin}`));
+
+for (;;) {
+  await gallery.uploads.sortAll().catch((error) => console.error(`Uploads could not be listed: ${error.message}`));
+  await sleep(SORT_INTERVAL_MS);
+}

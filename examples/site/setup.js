@@ -5,23 +5,24 @@
 import { readFile, writeFile } from "node:fs/promises";
 import { CreateBucketCommand, PutBucketCorsCommand, PutBucketPolicyCommand } from "@aws-sdk/client-s3";
 import { Cluster } from "./cluster.js";
-import { CLIPS, PHOTOS, SIDES, SIZES, tileKey } from "./layout.js";
+import { CLIPS, PHOTOS, SIDES, SIZES, tileKey, UPLOADS } from "./layout.js";
 
 const [clusterFile, siteFile, origin] = process.argv.slice(2);
 const owner = JSON.parse(await readFile(clusterFile, "utf8"));
 const nodes = owner.nodes.map((node) => node.url);
 const cluster = new Cluster(nodes);
 
-for (const Bucket of [PHOTOS, CLIPS, SIZES]) {
+for (const Bucket of [UPLOADS, PHOTOS, CLIPS, SIZES]) {
   await cluster.s3(owner, new CreateBucketCommand({ Bucket })).catch((error) => {
     if (error.name !== "BucketAlreadyOwnedByYou") throw error;
   });
 }
 
-const CORSConfiguration = { CORSRules: [{ AllowedOrigins: [origin], AllowedMethods: ["GET", "POST"], MaxAgeSeconds: 3600 }] };
+// It is a signature that admits a request, so the page may have any address.
+const CORSConfiguration = { CORSRules: [{ AllowedOrigins: ["*"], AllowedMethods: ["GET", "POST"], MaxAgeSeconds: 3600 }] };
 const Statement = [{ Effect: "Allow", Principal: "*", Action: "s3:GetObject", Resource: `arn:aws:s3:::${SIZES}/*` }];
 await Promise.all([
-  cluster.s3(owner, new PutBucketCorsCommand({ Bucket: PHOTOS, CORSConfiguration })),
+  cluster.s3(owner, new PutBucketCorsCommand({ Bucket: UPLOADS, CORSConfiguration })),
   cluster.s3(owner, new PutBucketCorsCommand({ Bucket: CLIPS, CORSConfiguration })),
   cluster.s3(owner, new PutBucketPolicyCommand({ Bucket: SIZES, Policy: JSON.stringify({ Version: "2012-10-17", Statement }) })),
 ]);
@@ -29,16 +30,15 @@ await Promise.all([
 // Keys from an earlier run are kept if they still suffice, because revoking one would end the URLs that it has signed.
 const saved = await readFile(siteFile, "utf8").then(JSON.parse, () => ({}));
 const { keys } = await cluster.api(owner, "GET", "/v1/keys");
+const suffices = (key, grants) => ["read", "write", "invoke"].every((right) => grants[right].every((name) => key[right].includes(name)));
 const keptOrNew = (old, grants) =>
-  keys.some((key) => key.access_key === old?.access_key && grants.invoke.every((name) => key.invoke.includes(name)))
-    ? old
-    : cluster.api(owner, "POST", "/v1/keys", grants);
+  keys.some((key) => key.access_key === old?.access_key && suffices(key, grants)) ? old : cluster.api(owner, "POST", "/v1/keys", grants);
 
 // This key signs what browsers get. It cannot write to the public bucket, so nothing that a visitor sends is served as it came.
 const webKey = await keptOrNew(saved.webKey, {
   name: "gallery-web",
-  read: [PHOTOS, CLIPS, SIZES],
-  write: [PHOTOS, CLIPS],
+  read: [UPLOADS, PHOTOS, CLIPS, SIZES],
+  write: [UPLOADS, PHOTOS, CLIPS],
   invoke: ["thumbnail", "stream", "probe"],
 });
 // A trigger can do no more than the key that made it.

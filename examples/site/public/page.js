@@ -1,57 +1,84 @@
 import { play } from "./player.js";
-import { api, Rejection, sleep, upload, withRetries } from "./upload.js";
+import { api, Rejection, sizesOf, sleep, upload, withRetries } from "./upload.js";
 
 const IMAGE_TRIES = 4;
 const IMAGE_RETRY_PAUSE_MS = 1000;
+const NODE_CHECK_MS = 2000;
+const EMPTY = "Nothing is here yet.";
 const $ = (selector) => document.querySelector(selector);
 
 let node;
-const findNode = async () => ({ node } = await api("node"));
+let questions = 0;
+let newestAnswered = 0;
+
+/** Replies may overtake each other, and the one to the latest question counts. */
+async function findNode() {
+  const question = ++questions;
+  const reply = await api("node");
+  if (question > newestAnswered) [node, newestAnswered] = [reply.node, question];
+}
 
 /** The browser picks the width that suits the screen. It never fetches a failed image again, so we do, from a ready node. */
-function image(sources, sizes, onFailed = () => {}) {
-  const img = Object.assign(new Image(), { sizes, alt: "", loading: "lazy" });
+function image(alt, sources, sizes, onFailed) {
+  const img = Object.assign(new Image(), { sizes, alt, loading: "lazy" });
   const load = () => (img.srcset = sources.map(({ path, width }) => `${node}${path} ${width ? `${width}w` : ""}`).join(", "));
   let tries = 1;
   img.onerror = async () => {
-    if (tries++ === IMAGE_TRIES) return onFailed();
+    if (tries++ >= IMAGE_TRIES) return onFailed();
     await sleep(IMAGE_RETRY_PAUSE_MS);
     await findNode().catch(() => {});
     load();
   };
+  img.addEventListener("nodechecked", () => img.srcset.startsWith(`${node}/`) || load());
   load();
   return img;
 }
 
+/** A request to a node that hangs never fails, so pictures that the visitor is waiting for move when the ready node changes. */
+async function moveWaitingImages() {
+  const isInView = ({ top, bottom }) => bottom > 0 && top < innerHeight;
+  const waiting = [...document.images].filter((img) => !img.complete && isInView(img.getBoundingClientRect()));
+  if (waiting.length) await findNode().catch(() => {});
+  waiting.filter((img) => !img.complete).forEach((img) => img.dispatchEvent(new Event("nodechecked")));
+  setTimeout(moveWaitingImages, NODE_CHECK_MS);
+}
+
 function tile(item) {
   const button = Object.assign(document.createElement("button"), { id: item.id, className: item.isClip ? "clip" : "" });
-  button.ariaLabel = item.isClip ? "Play this clip" : "Enlarge this photo";
-  button.append(image(item.tiles, "(max-width: 40rem) 50vw, min(25vw, 17rem)"));
+  button.ariaLabel = item.isClip ? `Play ${item.name || "this clip"}` : `Enlarge ${item.name || "this photo"}`;
+  button.append(image(item.name, item.tiles, "(max-width: 40rem) 50vw, min(25vw, 17rem)", () => button.classList.add("failed")));
   button.onclick = () => enlarge(item);
   return button;
 }
 
-function clip([{ path }], onFailed) {
+function clip([{ path }], signal, onFailed) {
   const video = Object.assign(document.createElement("video"), { controls: true, autoplay: true, playsInline: true });
-  const playing = play(video, path, () => findNode().then(() => node, () => node), onFailed);
-  $("dialog").addEventListener("close", async () => (await playing)(), { once: true });
+  play(video, path, () => findNode().then(() => node, () => node), onFailed).then(
+    (stop) => (signal.aborted ? stop() : signal.addEventListener("abort", stop)),
+    onFailed,
+  );
   return video;
 }
 
+/** It is aborted when the large view closes or turns to another item. Whatever arrives for it after that is dropped. */
+let currentView = new AbortController();
+
 async function enlarge(item) {
+  currentView.abort();
+  const { signal } = (currentView = new AbortController());
+  const say = (selector, text) => signal.aborted || ($(selector).textContent = text);
   $("#view").replaceChildren();
   $("#facts").textContent = $("#view-url").textContent = "";
-  $("#view-note").textContent = "Making this size…";
+  say("#view-note", "Making this size…");
   $("dialog").showModal();
+  if (!history.state) history.pushState("large view", "");
   await findNode().catch(() => {});
-  if (!$("dialog").open) return;
+  if (signal.aborted) return;
 
-  const onFailed = () => {
-    if (view.isConnected) $("#view-note").textContent = "This size could not be made.";
-  };
-  const view = item.isClip ? clip(item.views, onFailed) : image(item.views, "min(56rem, 88vw)", onFailed);
+  const onFailed = () => say("#view-note", item.isClip ? "This clip could not be played." : "This size could not be made.");
+  const view = item.isClip ? clip(item.views, signal, onFailed) : image(item.name, item.views, "min(56rem, 88vw)", onFailed);
   view.onload = view.onloadeddata = () => {
-    if (!view.isConnected) return;
+    if (signal.aborted) return;
     $("#view-note").textContent = item.isClip
       ? "This playlist is a rendition URL. Each segment is made when it is first watched."
       : "This is a rendition URL. Its first request computed the picture, and later ones read it.";
@@ -60,34 +87,56 @@ async function enlarge(item) {
   $("#view").replaceChildren(view);
 
   const { format, width, height, bytes } = await api(`items/${item.id}/facts`).catch(() => ({}));
-  if (format && view.isConnected) {
-    $("#facts").textContent = `The original is ${format.toUpperCase()}, ${width} × ${height}, ${(bytes / 2 ** 20).toFixed(1)} MiB`;
-  }
+  if (format) say("#facts", `The original is ${format.toUpperCase()}, ${width} × ${height}, ${(bytes / 2 ** 20).toFixed(1)} MiB`);
 }
 
-async function add(file) {
+/** The uploads whose outcome the visitor has yet to see. The tab keeps them through a reload, since not every browser warns of one. */
+const unfinished = new Set(JSON.parse(sessionStorage.getItem("uploads") ?? "[]"));
+const saveUnfinished = () => sessionStorage.setItem("uploads", JSON.stringify([...unfinished]));
+
+/**
+ * @param {{name: string, id?: string}} entry it has an id once the cluster has the file
+ * @param {File} [file] a reload loses it
+ */
+async function follow(entry, file) {
   const row = $("#upload").content.firstElementChild.cloneNode(true);
   const [name, words, progress, dismiss] = row.children;
-  name.textContent = file.name;
-  dismiss.onclick = () => row.remove();
+  const report = (text, share) => {
+    words.textContent = text;
+    if (share === undefined) progress.removeAttribute("value");
+    else progress.value = share;
+  };
+  const finish = () => {
+    unfinished.delete(entry);
+    saveUnfinished();
+    row.remove();
+  };
+  name.textContent = entry.name;
+  dismiss.onclick = finish;
   $("#uploads").append(row);
+  unfinished.add(entry);
+  saveUnfinished();
   try {
-    const item = await upload(file, (text, share) => {
-      words.textContent = text;
-      if (share === undefined) progress.removeAttribute("value");
-      else progress.value = share;
-    });
+    if (file) entry.id = await upload(file, report);
+    if (!entry.id) throw new Rejection("The page was left during this upload. Add it again if it does not appear.");
+    saveUnfinished();
+    report("Making its sizes…");
+    const item = await sizesOf(entry.id);
     await findNode().catch(() => {});
     if (!document.getElementById(item.id)) $("#gallery").prepend(tile(item));
-    $("#notice").textContent = "";
-    row.remove();
+    if ($("#notice").textContent === EMPTY) $("#notice").textContent = "";
+    finish();
   } catch (error) {
     words.textContent = error instanceof Rejection ? error.message : "The upload did not get through. Please try again later.";
     row.className = "failed";
     progress.hidden = true;
     dismiss.hidden = false;
+    $("#uploads").prepend(row);
+    $("#uploads").scrollTop = 0;
   }
 }
+
+const add = (file) => follow({ name: file.name }, file);
 
 let oldestShown;
 
@@ -100,13 +149,20 @@ async function showOlder() {
     );
     oldestShown = items.at(-1)?.id ?? oldestShown;
     $("#gallery").append(...items.filter(({ id }) => !document.getElementById(id)).map(tile));
-    $("#notice").textContent = $("#gallery").children.length ? "" : "Nothing is here yet.";
+    $("#notice").textContent = $("#gallery").children.length ? "" : EMPTY;
     $("#more").hidden = !hasMore;
   } catch {
     $("#notice").textContent = "The gallery cannot be reached. Please reload the page later.";
   }
 }
 
+// The event comes a moment after the closing, when the next item may be open already.
+$("dialog").onclose = () => $("dialog").open || currentView.abort();
+// Back closes the large view. If that is closed already, its entry in the history is passed over.
+onpopstate = () => ($("dialog").open ? $("dialog").close() : history.state || history.back());
+onbeforeunload = (event) => {
+  if ([...$("#uploads").children].some((row) => row.className !== "failed")) event.preventDefault();
+};
 $("#more").onclick = showOlder;
 $("#drop input").onchange = ({ target }) => {
   [...target.files].forEach(add);
@@ -123,3 +179,5 @@ document.ondrop = (event) => {
   [...event.dataTransfer.files].forEach(add);
 };
 showOlder();
+moveWaitingImages();
+unfinished.forEach((entry) => follow(entry));

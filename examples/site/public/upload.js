@@ -5,6 +5,7 @@ const UPLOADS_AT_ONCE = 3;
 const TRIES = 6;
 const RETRY_PAUSE_MS = 1500;
 const STALL_MS = 15_000;
+const API_TIMEOUT_MS = 30_000;
 const POLL_MS = 400;
 const SIZES_TIMEOUT_MS = 120_000;
 
@@ -15,7 +16,7 @@ export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** Calls the site's own server. */
 export async function api(path, method = "GET") {
-  const response = await fetch(`api/${path}`, { method });
+  const response = await fetch(`api/${path}`, { method, signal: AbortSignal.timeout(API_TIMEOUT_MS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -46,18 +47,15 @@ async function inTurn(action) {
   }
 }
 
-/** Resolves to the gallery's new item. It reports a few words as it goes, with the share that is done if that is known. */
-export async function upload(file, report) {
+/** Resolves to the upload's id once it is saved. It reports a few words as it goes, with the share that is done if that is known. */
+export function upload(file, report) {
   report("Waiting…");
-  const id = await inTurn(() => send(file, report));
-  report("Making its sizes…");
-  return sizesOf(id);
+  return inTurn(() => send(file, report));
 }
 
 async function send(file, report) {
-  const kind = file.type.startsWith("video/") || /\.(mov|mp4|webm|mkv)$/i.test(file.name) ? "clip" : "photo";
   const onRetry = () => report("The connection was lost. Trying again…");
-  const form = await withRetries(() => api(`uploads/${kind}`, "POST"), onRetry);
+  const form = await withRetries(() => api("uploads", "POST"), onRetry);
 
   // The form's policy enforces both limits. Checking here only saves sending the file.
   if (file.size === 0) throw new Rejection("This file is empty.");
@@ -72,6 +70,7 @@ async function send(file, report) {
 function post(node, form, file, report) {
   const body = new FormData();
   for (const [name, value] of Object.entries(form.fields)) body.append(name, value);
+  body.append("x-amz-meta-name", encodeURIComponent(file.name));
   body.append("file", file);
 
   return new Promise((resolve, reject) => {
@@ -94,11 +93,13 @@ function post(node, form, file, report) {
   });
 }
 
-async function sizesOf(id) {
+/** Resolves to the gallery's new item. */
+export async function sizesOf(id) {
   for (const giveUpAt = Date.now() + SIZES_TIMEOUT_MS; Date.now() < giveUpAt; await sleep(POLL_MS)) {
     const { state, item, code } = await api(`uploads/${id}`).catch(() => ({}));
     if (state === "ready") return item;
     if (code === "bad_media") throw new Rejection("This is not a picture or a clip that we can read, or it is damaged.");
+    if (code === "only_sound") throw new Rejection("This has only sound, and the gallery shows pictures and clips.");
     if (state === "failed") throw new Rejection(`Its sizes could not be made (${code}).`);
   }
   throw new Rejection("It is saved, but its sizes are late. It will be in the gallery when you come back.");

@@ -50,6 +50,32 @@ class Browser:
             time.sleep(0.1)
         return shown
 
+    def until(self, condition):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not self.evaluate(f"Boolean({condition})"):
+            if time.monotonic() > deadline:
+                sys.exit(f"never {condition}, only:\n{self.evaluate('document.body.innerText')}")
+            time.sleep(0.1)
+
+    def hold_reply(self, path):
+        """The next fetch of an address with this in it gets its reply only at release_reply."""
+        self.evaluate("""(path => {
+            const real = fetch;
+            window.release = null;
+            window.fetch = async (url, options) => {
+                if (!String(url).includes(path)) return real(url, options);
+                window.fetch = real;
+                const reply = await real(url, options), body = await reply.json();
+                await new Promise(resolve => window.release = resolve);
+                return {ok: reply.ok, status: reply.status, json: async () => body};
+            };
+        })""" + f"({json.dumps(path)})")
+
+    def release_reply(self):
+        """The page needs only microtasks to act on it, and those run before the next call."""
+        self.until("window.release")
+        self.evaluate("window.release()")
+
     def enter(self, form, text):
         self.evaluate(f"document.querySelector('{form} input').select()")
         self.call("Input.insertText", text=text)

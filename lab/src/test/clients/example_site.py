@@ -5,17 +5,8 @@ Usage: example_site.py SITE_URL FILE...
 
 import json
 import sys
-import time
 
-from browser import PATIENCE_SECONDS, chromium
-
-
-def until(browser, condition):
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not browser.evaluate(f"Boolean({condition})"):
-        if time.monotonic() > deadline:
-            sys.exit(f"never {condition}, only:\n{browser.evaluate('document.body.innerText')}")
-        time.sleep(0.1)
+from browser import chromium
 
 
 def each(browser, selector, member):
@@ -25,25 +16,48 @@ def each(browser, selector, member):
 
 def visit(browser, site):
     browser.call("Page.navigate", url=site)
-    until(browser, "document.querySelector('#gallery img') || document.body.innerText.includes('Nothing is here')")
+    browser.until("document.querySelector('#gallery img') || document.body.innerText.includes('Nothing is here')")
 
 
 def drop(browser, files):
     data = {"items": [], "files": files, "dragOperationsMask": 1}
     for step in "dragEnter", "dragOver", "drop":
         browser.call("Input.dispatchDragEvent", type=step, x=200, y=180, data=data)
-    until(browser, "document.querySelector('#uploads li')")
+    browser.until("document.querySelector('#uploads li')")
 
 
 def settle(browser):
-    until(browser, "!document.querySelector('#uploads li:not(.failed)')")
-    until(browser, "[...document.querySelectorAll('#gallery img')].every(image => image.naturalWidth)")
+    browser.until("!document.querySelector('#uploads li:not(.failed)')")
+    browser.until("[...document.querySelectorAll('#gallery img')].every(image => image.naturalWidth)")
 
 
 def enlarge(browser, tile):
     browser.evaluate(f"document.querySelector('dialog').close(); document.querySelector('#gallery {tile}').click()")
-    until(browser, "document.querySelector('#view-url').textContent && document.querySelector('#facts').textContent")
+    browser.until("document.querySelector('#view-url').textContent && document.querySelector('#facts').textContent")
     return browser.evaluate("document.querySelector('dialog').innerText")
+
+
+def view_after_a_late_reply(browser):
+    """Opens a clip, whose reply is late, and then a photo. Returns what the large view holds in the end."""
+    browser.evaluate("document.querySelector('dialog').close()")
+    browser.until("[...document.images].every(image => image.complete)")
+    browser.hold_reply("api/node")
+    browser.evaluate("document.querySelector('#gallery .clip').click()")
+    enlarge(browser, "button:not(.clip)")
+    browser.release_reply()
+    return each(browser, "#view > *", "tagName")
+
+
+def rows_after_a_reload(browser, site, file):
+    """Leaves the page during an upload. Returns whether it warned, and what it says afterwards."""
+    browser.hold_reply("api/uploads")
+    drop(browser, [file])
+    warned = browser.evaluate("!dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+    browser.evaluate("onbeforeunload = null; document.body.replaceChildren()")
+    visit(browser, site)
+    browser.evaluate("document.body.style.height = '9000px'; scrollTo(0, 2000)")
+    tops = each(browser, "#uploads li", "getBoundingClientRect().top")
+    return {"warned": warned, "rows": each(browser, "#uploads li", "innerText"), "in_view": min(tops, default=-1) >= 0}
 
 
 def main(site, *files):
@@ -53,13 +67,20 @@ def main(site, *files):
         drop(browser, files)
         settle(browser)
         errors = each(browser, "#uploads li", "innerText")
-        visit(browser, site)
+        each(browser, "#uploads button", "click()")
+        interrupted = rows_after_a_reload(browser, site, files[0])
+        browser.evaluate("scrollTo(0, 0)")
         settle(browser)
         tiles = each(browser, "#gallery img", "currentSrc")
         views = {"photo": enlarge(browser, "button:not(.clip)"), "clip": enlarge(browser, ".clip")}
         browser.evaluate("Object.assign(document.querySelector('video'), { muted: true }).play()")
-        until(browser, "document.querySelector('video').ended")
-        print(json.dumps({"errors": errors, "tiles": tiles, **views}))
+        browser.until("document.querySelector('video').ended")
+        late = view_after_a_late_reply(browser)
+        browser.evaluate("history.back()")
+        browser.until("document.querySelector('dialog')?.open === false")
+        names = each(browser, "#gallery img", "alt")
+        seen = {"errors": errors, "tiles": tiles, "names": names, "late": late, "interrupted": interrupted}
+        print(json.dumps({**seen, **views}))
 
 
 if __name__ == "__main__":

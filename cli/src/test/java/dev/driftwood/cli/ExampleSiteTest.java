@@ -11,6 +11,7 @@ import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -65,6 +66,8 @@ class ExampleSiteTest {
                         "mjpeg",
                         clip)
                 .run();
+        Path unnamed = Files.copy(Path.of(clip), folder.resolve("clip without an extension"));
+        Path misnamed = Files.copy(Path.of(photo), folder.resolve("<b>é 100%.mp4"));
         Path text = folder.resolve("notes.jpg");
         Folders.replace(text, "This is no picture.");
         Path huge = folder.resolve("huge.jpg");
@@ -76,12 +79,29 @@ class ExampleSiteTest {
         TERMINAL.succeeds("lab", "kill", "c0");
 
         JsonNode seen = Json.parse(ExternalCommand.of(
-                        "/usr/bin/python3", script, address, photo, heic, clip, text.toString(), huge.toString())
+                        "/usr/bin/python3",
+                        script,
+                        address.replace("localhost", "127.0.0.1"),
+                        photo,
+                        heic,
+                        clip,
+                        unnamed.toString(),
+                        misnamed.toString(),
+                        text.toString(),
+                        huge.toString())
                 .run());
 
-        assertThat(seen.at("/errors/0").asText()).contains("notes.jpg", "not a picture");
-        assertThat(seen.at("/errors/1").asText()).contains("huge.jpg", "too large");
-        assertThat(seen.path("tiles")).hasSize(3).allMatch(url -> url.asText().contains("/gallery-sizes/480/"));
+        assertThat(seen.path("errors"))
+                .map(JsonNode::asText)
+                .satisfiesExactlyInAnyOrder(
+                        error -> assertThat(error).contains("notes.jpg", "not a picture"),
+                        error -> assertThat(error).contains("huge.jpg", "too large"));
+        assertThat(seen.path("tiles")).hasSize(5).allMatch(url -> url.asText().contains("/gallery-sizes/480/"));
+        assertThat(seen.path("names")).map(JsonNode::asText).contains("clip.mov", "<b>é 100%.mp4");
+        assertThat(seen.path("late")).map(JsonNode::asText).containsExactly("IMG");
+        assertThat(seen.at("/interrupted/warned").asBoolean()).isTrue();
+        assertThat(seen.at("/interrupted/in_view").asBoolean()).isTrue();
+        assertThat(seen.at("/interrupted/rows/0").asText()).contains("photo.jpg", "left during this upload");
         assertThat(seen.path("photo").asText()).contains("1600 × 1200", "/v1/render/thumbnail/", "width=1280");
         assertThat(seen.path("clip").asText()).contains("320 × 240", "/v1/render/stream/");
     }
@@ -95,7 +115,7 @@ class ExampleSiteTest {
         assertThat(keys.toString())
                 .doesNotContain(owner.token(), TERMINAL.cluster().secretKey());
         assertThat(web.put("gallery-sizes/page.html", "x").status()).isEqualTo(403);
-        assertThat(Stream.of("/gallery-photos/any", "/gallery-clips/any"))
+        assertThat(Stream.of("/gallery-uploads/any", "/gallery-photos/any", "/gallery-clips/any"))
                 .allMatch(path -> ExternalCommand.of(
                                 "curl", "--silent", owner.url().resolve(path).toString())
                         .run()
