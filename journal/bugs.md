@@ -310,6 +310,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3201](3201-one-bad-file-voided-every-backup.md) | One bad file voided every backup |
 | [3202](3202-a-restore-into-a-bucket-in-use.md) | One lost object needed a second cluster |
 | [3203](3203-backups-gave-up-on-other-stores.md) | Backups gave up on stores that throttle, and sent trailers |
+| [3320](3320-the-console-said-false-things.md) | The console and `status` said false things |
+| [3321](3321-the-site-judged-uploads-by-name.md) | The example site judged uploads by name, and showed the wrong photo |
 
 ## Saved data: consensus, old disks and full disks
 

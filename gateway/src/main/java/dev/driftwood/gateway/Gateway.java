@@ -102,7 +102,8 @@ public final class Gateway implements AutoCloseable {
                 admission(Budget.forClients("http_objects", 3 * quarter, 2 * quarter), node.admission(), meters);
         gauge("http_public", objects.budget()::bytesUsedByStrangers, meters);
         var s3 = new S3Api(node.store(), node.functions().breaker()::mayAnswer, authenticator, objects, clock);
-        var console = new Console(node.transport(), node.maps(), meters, node.functions(), node.readiness(), clock);
+        var console = new Console(
+                node.transport(), node.groups(), node.maps(), meters, node.functions(), node.readiness(), clock);
         var renditions = new RenditionEndpoints(
                 node.functions().renditions(), authenticator, objects, settings.renditionMaxAge(), clock);
         var surveys = new ShardSurveys();

@@ -1,6 +1,7 @@
 package dev.driftwood.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
 import dev.driftwood.cluster.membership.ClusterStatus;
@@ -26,22 +27,24 @@ public final class StatusCommand implements Runnable {
     @Override
     public void run() {
         JsonNode reply = connection.ask("GET", "/v1/cluster");
-        var releases = new HashMap<String, String>();
+        var answers = new HashMap<String, JsonNode>();
         connection
                 .ask("GET", "/v1/activity")
                 .path("nodes")
-                .forEach(node -> releases.put(
-                        node.path("name").asText(), node.path("release").asText()));
-        reply.path("nodes")
-                .forEach(node -> node.withObject("")
-                        .put("release", releases.get(node.path("name").asText())));
+                .forEach(node -> answers.put(node.path("name").asText(), node));
+        for (JsonNode node : reply.path("nodes")) {
+            JsonNode answer = answers.getOrDefault(node.path("name").asText(), MissingNode.getInstance());
+            node.withObject("")
+                    .put("release", answer.path("release").textValue())
+                    .put("leaders", answer.path("led_shards").asInt());
+        }
         output.print(reply, () -> {
-            printTable(Json.parse(reply.toString(), ClusterStatus.class), releases);
+            printTable(Json.parse(reply.toString(), ClusterStatus.class), answers);
             connection.ask("GET", "/v1/engines").path("nodes").forEach(StatusCommand::warnOfSlowEngine);
         });
     }
 
-    private static void printTable(ClusterStatus status, Map<String, String> releases) {
+    private static void printTable(ClusterStatus status, Map<String, JsonNode> answers) {
         var table = new Table("NODE", "ROLE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RELEASE");
         for (ClusterStatus.Node node : status.nodes()) {
             table.add(
@@ -49,17 +52,27 @@ public final class StatusCommand implements Runnable {
                     node.role(),
                     node.rack(),
                     node.address(),
-                    node.state(),
+                    isSilent(node, answers) ? "silent" : node.state(),
                     node.replicas(),
                     node.leaders(),
-                    releases.getOrDefault(node.name(), "-"));
+                    answers.getOrDefault(node.name(), MissingNode.getInstance())
+                            .path("release")
+                            .asText("-"));
         }
         table.print();
         System.out.println();
         System.out.println(summary(status));
+        if (status.nodes().stream().anyMatch(node -> isSilent(node, answers))) {
+            System.out.println("That still counts on the silent nodes, which did not answer just now. Ask again.");
+        }
         printWaits(status.nodes().stream()
                 .filter(node -> !node.waitingFor().isEmpty())
                 .toList());
+    }
+
+    /** The failure detector takes a few seconds to suspect a node. */
+    private static boolean isSilent(ClusterStatus.Node node, Map<String, JsonNode> answers) {
+        return node.state().equals("up") && !answers.containsKey(node.name());
     }
 
     private static void warnOfSlowEngine(JsonNode node) {
@@ -119,8 +132,8 @@ public final class StatusCommand implements Runnable {
                     " Lost files: %d or more. Their objects cannot be read whole. Start any former node that still has its disks, or else write them again or delete them."
                             .formatted(lostFiles);
         }
-        return "%d shards. %s The map is on %s."
-                .formatted(status.shards(), shards, String.join(", ", status.mapGroup()));
+        return "%s%n%s The map is on %s."
+                .formatted(status.availability().message(), shards, String.join(", ", status.mapGroup()));
     }
 
     static int lostFilesIn(ClusterStatus status) {

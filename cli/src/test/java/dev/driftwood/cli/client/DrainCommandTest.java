@@ -3,6 +3,7 @@ package dev.driftwood.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.cluster.membership.Availability;
 import dev.driftwood.cluster.membership.ClusterStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,6 @@ class DrainCommandTest {
     private static ClusterStatus status(boolean isSettled, String state, int lostFiles) {
         var node = new ClusterStatus.Node(
                 "s0", "s0-0", "storage", "r0", "127.0.0.1:7500", state, 0, 0, List.of(), "", List.of(), lostFiles);
-        return new ClusterStatus(1, isSettled, 1, 0, 0, List.of("s0"), List.of(node));
+        return new ClusterStatus(1, isSettled, 1, 0, 0, new Availability(1, 0, ""), List.of("s0"), List.of(node));
     }
 }

@@ -26,12 +26,19 @@ import java.util.function.Predicate;
  * @param mapGroup the names of the nodes that hold the map
  */
 public record ClusterStatus(
-        long epoch, boolean settled, int shards, int moving, int degraded, List<String> mapGroup, List<Node> nodes) {
+        long epoch,
+        boolean settled,
+        int shards,
+        int moving,
+        int degraded,
+        Availability availability,
+        List<String> mapGroup,
+        List<Node> nodes) {
 
     /**
      * @param state one of {@code up}, {@code waiting}, {@code starved}, {@code behind}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
      * @param replicas the shards in which it votes
-     * @param leaders the shards that prefer it as their leader
+     * @param leaders the shards that prefer it as their leader, or 0 while it does not vote
      * @param waitingFor the witnesses without which it does not vote, if it is waiting
      * @param advice why it waits for them, and what ends that. Empty unless it is waiting
      * @param drainObstacles what keeps its replicas and files from moving away, if they should
@@ -60,10 +67,10 @@ public record ClusterStatus(
             PlacementExclusions placementExclusions,
             FileCensus files,
             boolean isRollCallConclusive) {
-        Predicate<NodeId> absent = node -> suspects.contains(node)
-                || behind.contains(node)
-                || waiting.containsKey(node)
-                || map.member(node).map(Member::lost).orElse(true);
+        Predicate<NodeId> votes = node -> (!suspects.contains(node) || isStarved.test(node))
+                && !waiting.containsKey(node)
+                && !map.member(node).map(Member::lost).orElse(true);
+        Predicate<NodeId> absent = node -> !votes.test(node) || suspects.contains(node) || behind.contains(node);
         int moving = count(map.groups(), group -> !group.isSettled());
         int degraded = count(map.groups(), group -> group.voters().stream().anyMatch(absent));
         boolean settled = map.isFounded()
@@ -83,11 +90,13 @@ public record ClusterStatus(
                 map.isFounded() ? map.shards().size() : 0,
                 moving,
                 degraded,
+                Availability.of(map, votes, absent.negate()),
                 map.holders(GroupId.MAP).stream().map(NodeId::name).toList(),
                 map.members().stream()
                         .map(member -> describe(
                                 map,
                                 member,
+                                votes.test(member.id()),
                                 healthOf(member.id(), suspects, isStarved, behind),
                                 waiting.getOrDefault(member.id(), SilentWitnesses.getDefaultInstance()),
                                 new DrainObstacles(map, suspects, placementExclusions).of(member),
@@ -98,6 +107,7 @@ public record ClusterStatus(
     private static Node describe(
             ClusterMap map,
             Member member,
+            boolean votes,
             String health,
             SilentWitnesses wait,
             List<String> drainObstacles,
@@ -114,7 +124,7 @@ public record ClusterStatus(
                 member.address().toString(),
                 wait.getNamesCount() == 0 ? stateOf(map, member, health, files) : "waiting",
                 count(shards, group -> group.voters().contains(id)),
-                count(shards, group -> group.preferredLeader().equals(id)),
+                votes ? count(shards, group -> group.preferredLeader().equals(id)) : 0,
                 List.copyOf(wait.getNamesList()),
                 wait.getAdvice(),
                 Optional.ofNullable(files.stillNeeded().get(id)).map(List::of).orElse(drainObstacles),

@@ -21,7 +21,9 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.upkeep.BucketUsageMeter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,6 +70,8 @@ public final class Console {
                     + " form-action 'none'; frame-ancestors 'none'";
 
     private final Transport transport;
+    private final Groups groups;
+    private final long startedNanos = System.nanoTime();
     private final MapCache maps;
     private final MeterRegistry meters;
     private final Supplier<Map<String, Double>> hotObjects;
@@ -83,6 +87,8 @@ public final class Console {
     record Node(
             String name,
             long clockMillis,
+            long uptimeMillis,
+            int ledShards,
             long cpuMillis,
             int cores,
             long attempts,
@@ -105,12 +111,14 @@ public final class Console {
 
     public Console(
             Transport transport,
+            Groups groups,
             MapCache maps,
             MeterRegistry meters,
             InvocationService functions,
             Supplier<Readiness> readiness,
             InstantSource clock) {
         this.transport = transport;
+        this.groups = groups;
         this.maps = maps;
         this.meters = meters;
         this.hotObjects = functions::hotObjects;
@@ -184,6 +192,10 @@ public final class Console {
         Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         return NodeActivity.newBuilder()
                 .setClockMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))
+                .setUptimeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos))
+                .setLedShards((int) groups.replicas().stream()
+                        .filter(replica -> replica.group() instanceof ShardId && replica.isLeader())
+                        .count())
                 .setReadiness(readiness.get().name())
                 .setCpuMillis(cpu.toMillis())
                 .setCores(Runtime.getRuntime().availableProcessors())
@@ -214,6 +226,8 @@ public final class Console {
         return new Node(
                 node.name(),
                 activity.getClockMillis(),
+                activity.getUptimeMillis(),
+                activity.getLedShards(),
                 activity.getCpuMillis(),
                 activity.getCores(),
                 activity.getAttempts(),

@@ -1488,6 +1488,8 @@ components:
                 description: What its own health check says
                 properties: {reason: {type: string}, message: {type: string}}
               clock_millis: {type: integer, description: "When it answered, on a steady clock of its own"}
+              uptime_millis: {type: integer}
+              led_shards: {type: integer, description: The shards that it leads now}
               cpu_millis: {type: integer}
               cores: {type: integer}
               attempts: {type: integer, description: Running or parked here now}
@@ -1564,13 +1566,21 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [epoch, settled, shards, moving, degraded, map_group, nodes]
+      required: [epoch, settled, shards, moving, degraded, availability, map_group, nodes]
       properties:
         epoch: {type: integer}
         settled: {type: boolean, description: Every group is whole and nothing is moving}
         shards: {type: integer}
         moving: {type: integer, description: Groups whose replicas are being moved}
-        degraded: {type: integer, description: Groups with a voter that is suspect or lost or waiting}
+        degraded: {type: integer, description: Groups with a voter that is suspect or lost or waiting or behind}
+        availability:
+          type: object
+          additionalProperties: false
+          required: [shards, tolerated_failures, message]
+          properties:
+            shards: {type: integer, description: Those in which a majority votes}
+            tolerated_failures: {type: integer, description: How many more nodes may fail before one of those stops}
+            message: {type: string}
         map_group: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -1586,7 +1596,7 @@ components:
               address: {type: string}
               state: {enum: [up, waiting, starved, behind, suspect, lost, draining, drained]}
               replicas: {type: integer}
-              leaders: {type: integer}
+              leaders: {type: integer, description: "The shards that prefer it as their leader, or 0 while it does not vote"}
               waiting_for: {type: array, items: {type: string}, description: The witnesses without which it does not vote}
               advice: {type: string, description: Why it waits for its witnesses and what ends that}
               drain_obstacles: {type: array, items: {type: string}, description: What keeps its replicas and files from moving away if they should}

@@ -25,6 +25,15 @@ const faint = text => html("div", {class: "faint"}, text);
 const badIfAny = number => html("span", {class: number ? "bad" : "faint"}, count(number));
 const someNames = names => names.slice(0, 8).join(", ") + (names.length > 8 ? ` and ${names.length - 8} more` : "");
 
+const missingShards = number => number ? html("p", {class: "bad"}, `${number} shards did not answer, and what they hold is missing here.`) : "";
+
+// Redraws a panel. A link that had the keyboard's focus keeps it.
+function show(selector, ...children) {
+  const panel = $(selector), focused = panel.querySelector("a:focus")?.hash;
+  panel.replaceChildren(...children);
+  [...panel.querySelectorAll("a")].find(link => link.hash === focused)?.focus({preventScroll: true});
+}
+
 function table(headings, rows, whenEmpty) {
   const cells = (tag, contents) => html("tr", {}, ...contents.map(content => html(tag, {}, content)));
   return rows.length ? html("table", {}, cells("th", headings), ...rows.map(contents => cells("td", contents))) : faint(whenEmpty);

@@ -1,7 +1,7 @@
 const clockTime = instant => new Date(instant).toLocaleTimeString([], {hour12: false});
 
 // One column for each minute, with the layers stacked in it. A layer is a class and one number for each minute.
-function minuteChart(layers, lastMinute, describe) {
+function minuteChart(layers, lastMinute, scale, describe) {
   const STEP = 3, HEIGHT = 28, minutes = layers[0][1].length;
   const totals = layers[0][1].map((_, minute) => layers.reduce((sum, [, values]) => sum + values[minute], 0));
   const most = Math.max(1, ...totals);
@@ -14,43 +14,59 @@ function minuteChart(layers, lastMinute, describe) {
         return svg("rect", {class: kind, x: STEP * minute, y: top -= height, width: STEP - 0.5, height});
       }));
   };
-  return svg("svg", {width: STEP * minutes, height: HEIGHT + 1, class: "minutes"},
-    svg("line", {class: "lane", x1: 0, x2: STEP * minutes, y1: HEIGHT + 0.5, y2: HEIGHT + 0.5}), ...totals.map(column));
+  return html("div", {class: "chart"},
+    svg("svg", {width: STEP * minutes, height: HEIGHT + 1, class: "minutes"},
+      svg("line", {class: "lane", x1: 0, x2: STEP * minutes, y1: HEIGHT + 0.5, y2: HEIGHT + 0.5}), ...totals.map(column)),
+    faint(scale(Math.max(...totals))));
 }
+
+const perSecond = inAMinute => (inAMinute / 60).toLocaleString("en", {maximumSignificantDigits: 3, maximumFractionDigits: 2, roundingPriority: "lessPrecision"});
 
 function functionRow(statistics, period, lastMinute) {
   const {succeeded, failed, refused, mean_wait_ms: waits} = statistics.minutes;
   const totals = statistics[period], ended = totals.succeeded + totals.failed;
   const wait = ms => ended ? duration(ms) : "";
   return [
-    html("b", {}, statistics.name), count(ended), badIfAny(totals.failed), badIfAny(totals.refused), wait(totals.cpu_ms),
-    minuteChart([["succeeded", succeeded], ["failed", failed], ["refused", refused]], lastMinute,
+    html("b", {}, statistics.name), count(ended), badIfAny(totals.failed), badIfAny(totals.refused),
+    perSecond(succeeded.at(-2) + failed.at(-2)), wait(totals.cpu_ms),
+    minuteChart([["succeeded", succeeded], ["failed", failed], ["refused", refused]], lastMinute, count,
       minute => `${succeeded[minute]} succeeded, ${failed[minute]} failed, ${refused[minute]} refused`),
     wait(totals.median_wait_ms), wait(totals.tail_wait_ms), wait(totals.longest_wait_ms),
-    minuteChart([["wait", waits]], lastMinute, minute => duration(waits[minute]))];
+    minuteChart([["wait", waits]], lastMinute, duration, minute => duration(waits[minute]))];
 }
 
 // A key that only monitors is told neither the id nor the message of another's invocation.
-function invocationRow({id, function: name, ended, wait_ms: wait, error}) {
-  const time = id === null ? clockTime(ended) : html("a", {href: `#${encodeURIComponent(id)}`, title: id}, clockTime(ended));
+function invocationRow({id, function: name, sent, error}, ...more) {
+  const when = new Date(sent).toDateString() === new Date().toDateString() ? clockTime(sent) : new Date(sent).toLocaleString([], {hour12: false});
+  const time = id === null ? when : html("a", {href: `#${encodeURIComponent(id)}`, title: id}, when);
   const outcome = error
     ? html("div", {class: "outcome", title: error.message ?? ""},
       html("bdi", {class: "bad"}, error.code), " ", html("bdi", {class: "faint"}, error.message ?? ""))
     : "succeeded";
-  return [time, name, duration(wait), outcome];
+  return [time, name ?? "", ...more, outcome];
 }
 
-function drawStatistics({functions, recent, failed, last_minute: lastMinute, silent_nodes: silent}) {
+const withSent = call => ({...call, sent: Date.parse(call.ended) - call.wait_ms});
+
+function drawStatistics({functions, recent, last_minute: lastMinute, silent_nodes: silent}) {
   const period = $("#period").value;
   const sends = ({last_hour: hour}) => hour.succeeded + hour.failed + hour.refused;
   const busiestFirst = functions.toSorted((a, b) => sends(b) - sends(a));
-  $("#functions").replaceChildren(
-    table(["Function", "Calls", "Failed", "Refused", "CPU time", "Calls by the minute", "Median wait", "99%", "Longest", "Mean wait by the minute"],
-      busiestFirst.map(statistics => functionRow(statistics, period, lastMinute)), "Nothing was invoked in the last hour"),
+  show("#functions",
+    table(["Function", "Calls", "Failed", "Refused", html("span", {title: "In the last whole minute"}, "Calls/s"), "CPU time", "Calls by the minute", "Median wait", "99%", "Longest", "Mean wait by the minute"],
+      busiestFirst.map(statistics => functionRow(statistics, period, lastMinute)), "No call has been counted"),
     silent.length ? html("p", {class: "bad"}, `Calls that were sent through ${someNames(silent)} are missing here.`) : "");
-  const headings = ["Ended", "Function", "Wait", "Outcome"];
-  $("#recent").replaceChildren(table(headings, recent.map(invocationRow), "None yet"));
-  $("#failed").replaceChildren(table(headings, failed.map(invocationRow), "None has failed"));
+  show("#recent", table(["Sent", "Function", "Wait", "Outcome"],
+    recent.map(call => invocationRow(withSent(call), duration(call.wait_ms))), "No call has been counted"));
+}
+
+// The shards' records outlast restarts, but a key is shown only its own. The nodes' memories add the newest, and others' codes.
+function drawFailures({invocations, unreachable_shards: unreachable}, {failed}) {
+  const recorded = new Set(invocations.map(({id}) => id));
+  const all = [...invocations.map(call => ({...call, sent: Date.parse(call.sent)})), ...failed.filter(({id}) => !recorded.has(id)).map(withSent)];
+  show("#failed", missingShards(unreachable),
+    table(["Sent", "Function", "Outcome"], all.sort((a, b) => b.sent - a.sent).map(call => invocationRow(call)),
+      unreachable ? "" : "No failure is on record for this token"));
 }
 
 const STALLS = {no_such_function: "its function is not deployed", key_revoked: "its key was revoked"};
@@ -64,10 +80,9 @@ function triggerRow({name, prefix, function: invoked, stalled, backlog}) {
 
 function drawTriggers({triggers}) {
   const oldestFirst = triggers.toSorted((a, b) => b.backlog.age_seconds - a.backlog.age_seconds);
-  const unreachable = triggers[0]?.backlog.unreachable_shards;
-  $("#triggers").replaceChildren(
+  show("#triggers",
     table(["Trigger", "Prefix", "Function", "Waiting", "Running", "Oldest", "Failed", ""], oldestFirst.map(triggerRow), "There is none"),
-    unreachable ? html("p", {class: "bad"}, `${unreachable} shards did not answer, and their events are missing here.`) : "");
+    missingShards(Math.max(0, ...triggers.map(({backlog}) => backlog.unreachable_shards))));
 }
 
 function jobRow({name, prefix, function: invoked, state, stalled, succeeded, failed, total}) {
@@ -77,5 +92,6 @@ function jobRow({name, prefix, function: invoked, state, stalled, succeeded, fai
 }
 
 function drawJobs({jobs}) {
-  $("#jobs").replaceChildren(table(["Job", "Prefix", "Function", "Succeeded", "Failed", "Total", "State"], jobs.map(jobRow), "There is none"));
+  show("#jobs", table(["Job", "Prefix", "Function", "Succeeded", "Failed", "Total", "State"], jobs.map(jobRow), "There is none"),
+    missingShards(Math.max(0, ...jobs.map(job => job.unreachable_shards))));
 }

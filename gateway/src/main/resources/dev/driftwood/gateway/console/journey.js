@@ -46,8 +46,8 @@ function drawJourney(record) {
   const hopRow = hop =>
     [millis(hop.at_micros), hop.task ? String(hop.task) : "", hop.effect, hop.key, hop.node, hop.placement, size(hop.continuation_bytes)];
   $("#journey").replaceChildren(
-    html("p", {}, html("b", {}, record.function), ` ${record.state}`, record.error ? `: ${record.error.message}` : ""),
-    record.trace.length ? timeline(record.trace) : "",
+    html("p", {}, html("b", {}, record.function), ` ${record.state}${record.state === "pending" ? ` at ${clockTime(Date.now())}` : ""}`, record.error ? `: ${record.error.message}` : ""),
+    record.trace.length ? html("div", {class: "scrolls"}, timeline(record.trace)) : "",
     html("div", {class: "scrolls short"},
       table(["At", "Task", "Effect", "Object", "Resumed on", "Placement", "Continuation"], record.trace.map(hopRow), "No effect is on record")),
     html("pre", {}, record.result ?? ""), html("pre", {class: "faint"}, record.log));

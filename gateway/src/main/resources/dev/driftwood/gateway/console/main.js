@@ -1,4 +1,5 @@
 const REPLY_TIMEOUT_MS = 8000;
+const SHOWN_FAILURES = 20;
 
 // The token is kept in this variable alone. Stored objects share this page's origin, and so would share its storage.
 let token = "";
@@ -9,69 +10,103 @@ function useToken(text) {
   $("main").hidden = !token;
 }
 
+// Nothing that one token was shown is left for the next.
+function logOut(reason) {
+  useToken("");
+  for (const panel of document.querySelectorAll("main div[id], .stale")) panel.replaceChildren();
+  $("#summary").textContent = reason;
+}
+
 async function get(path) {
-  const reply = await fetch(path, {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REPLY_TIMEOUT_MS)})
+  const sentToken = token;
+  const {reply, body} = await fetch(path, {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REPLY_TIMEOUT_MS)})
+    .then(async reply => ({reply, body: await reply.json()}))
     .catch(() => Promise.reject(new Error("This node does not answer. Any other serves the console too.")));
-  const body = await reply.json();
-  if (reply.status === 401 || reply.status === 403) {
-    useToken("");
-    $("#summary").textContent = body.error.message;
-  }
+  if ((reply.status === 401 || reply.status === 403) && sentToken === token) logOut(body.error.message);
   if (!reply.ok) throw new Error(body.error.message);
   return body;
 }
 
-// Each panel refreshes by itself, so one whose answer is slow or fails holds up no other. It then says how old it is.
-function keepFresh(panel, intervalMs, update) {
-  let timer, freshAt;
-  async function refresh() {
+// Makes a function that loads and draws. What arrives after a later call has begun, or for an earlier token, is dropped.
+function newestOnly(load, draw, drawError) {
+  let calls = 0;
+  return async () => {
+    const call = ++calls, sentToken = token, isNewest = () => call === calls && sentToken === token;
     try {
-      if (token && !document.hidden) {
-        await update();
-        freshAt = Date.now();
-        $(`${panel} .stale`).textContent = "";
-      }
+      const loaded = await load();
+      if (isNewest()) draw(loaded);
     } catch (error) {
-      $(`${panel} .stale`).textContent = (freshAt ? `As it was at ${clockTime(freshAt)}. ` : "") + error.message;
+      if (isNewest()) drawError(error);
     }
-    clearTimeout(timer);
-    timer = setTimeout(refresh, intervalMs());
-  }
-  return refresh;
+  };
 }
 
-let shards = 0;
+// Each source refreshes by itself, so one whose answer is slow or fails holds up no other. Its panels then say how old they are.
+function keepFresh(source, intervalMs, load, draw, onStale = () => {}) {
+  let timer, freshAt;
+  const note = text => document.querySelectorAll(`.stale[data-of=${source}]`).forEach(element => element.textContent = text);
+  const update = newestOnly(load, loaded => {
+    draw(loaded);
+    freshAt = Date.now();
+    note("");
+  }, error => {
+    note((freshAt ? `As it was at ${clockTime(freshAt)}. ` : "") + error.message);
+    onStale();
+  });
+  let running = 0;
+  return async function refresh() {
+    clearTimeout(timer);
+    running++;
+    if (token && !document.hidden) await update();
+    if (--running === 0) timer = setTimeout(refresh, intervalMs());
+  };
+}
 
-const refreshNodes = keepFresh("#nodes-panel", () => 2000, async () => {
-  const [cluster, activity] = await Promise.all([get("/v1/cluster"), get("/v1/activity")]);
+let shards = 0, statistics;
+
+const refreshNodes = keepFresh("nodes", () => 2000, () => Promise.all([get("/v1/cluster"), get("/v1/activity")]), ([cluster, activity]) => {
   shards = cluster.shards;
   drawCluster(cluster, activity);
   drawTraffic(activity);
-});
-const refreshFunctions = keepFresh("#functions-panel", () => 5000, async () => drawStatistics(await get("/v1/statistics")));
+}, () => show("#summary", html("span", {class: "bad"}, "The cluster's state is unknown, since this node does not report it. Open the console on another.")));
 
-// This asks every shard, which wakes the idle ones, so a large cluster is asked less often.
+// These ask every shard, which wakes the idle ones, so a large cluster is asked less often.
 const surveyInterval = () => Math.max(10_000, 20 * shards);
-const refreshTriggers = keepFresh("#triggers-panel", surveyInterval, async () => drawTriggers(await get("/v1/triggers")));
-const refreshJobs = keepFresh("#jobs-panel", surveyInterval, async () => drawJobs(await get("/v1/jobs")));
+const refreshers = [
+  refreshNodes,
+  keepFresh("calls", () => 5000, () => get("/v1/statistics"), loaded => drawStatistics(statistics = loaded)),
+  keepFresh("failures", surveyInterval, () => Promise.all([get(`/v1/invocations?state=failed&limit=${SHOWN_FAILURES}`), get("/v1/statistics")]),
+    ([recorded, remembered]) => drawFailures(recorded, remembered)),
+  keepFresh("triggers", surveyInterval, () => get("/v1/triggers"), drawTriggers),
+  keepFresh("jobs", surveyInterval, () => get("/v1/jobs"), drawJobs)];
+const refreshAll = () => Promise.all(refreshers.map(refresh => refresh()));
+
+// An id may have spaces around it, but more often they were copied with it.
+async function findInvocation() {
+  const id = $("#lookup input").value = decodeURIComponent(location.hash.slice(1));
+  const find = text => get(`/v1/invocations/${encodeURIComponent(text)}`);
+  show("#journey", faint("Looking…"));
+  return find(id).catch(error => id.trim() && id.trim() !== id ? find(id.trim()) : Promise.reject(error));
+}
+
+const loadJourney = newestOnly(findInvocation, record => {
+  drawJourney(record);
+  $("#lookup").scrollIntoView({block: "nearest"});
+}, error => {
+  show("#journey", html("p", {}, error.message));
+  $("#lookup").scrollIntoView({block: "nearest"});
+});
 
 // The address ends in the invocation's id, so that a journey can be sent to a colleague.
-async function showJourney() {
-  if (!location.hash || !token) return;
-  try {
-    $("#lookup input").value = decodeURIComponent(location.hash.slice(1));
-    drawJourney(await get(`/v1/invocations/${location.hash.slice(1)}`));
-    $("#lookup").scrollIntoView({block: "nearest"});
-  } catch (error) {
-    $("#journey").replaceChildren(html("p", {}, error.message));
-  }
-}
+const showJourney = () => location.hash && token && loadJourney();
 
 $("#login form").onsubmit = event => {
   event.preventDefault();
-  useToken(event.target.token.value.trim());
+  const text = event.target.token.value.trim();
   event.target.reset();
-  Promise.all([refreshNodes(), refreshFunctions(), refreshTriggers(), refreshJobs()]).then(showJourney);
+  if (/[^ -~]/.test(text)) return logOut("This is not a token. It has characters that no token has, such as curly quotes.");
+  useToken(text);
+  refreshAll().then(() => $("#journey").hasChildNodes() || showJourney());
 };
 $("#lookup form").onsubmit = event => {
   event.preventDefault();
@@ -79,4 +114,6 @@ $("#lookup form").onsubmit = event => {
   showJourney();
 };
 onhashchange = showJourney;
-$("#period").onchange = refreshFunctions;
+$("main").addEventListener("click", ({target}) => target.hash === location.hash && showJourney());
+$("#period").onchange = () => statistics && drawStatistics(statistics);
+document.onvisibilitychange = refreshAll;

@@ -2,6 +2,7 @@
 const MAX_NODE_CARDS = 48;
 const MAX_PROBLEMS = 8;
 const MAX_BUCKETS = 10;
+const HOUR_MS = 3_600_000;
 
 const earlierReadings = new Map();
 
@@ -9,7 +10,8 @@ const earlierReadings = new Map();
 function busyShare(now) {
   const before = earlierReadings.get(now.name);
   if (before?.clock_millis === now.clock_millis) return before.busy;
-  const busy = Math.max(0, now.cpu_millis - before?.cpu_millis) / (now.clock_millis - before?.clock_millis) / now.cores;
+  const elapsed = now.clock_millis - before?.clock_millis, hasRestarted = !(elapsed > 0 && elapsed < now.uptime_millis);
+  const busy = hasRestarted ? NaN : (now.cpu_millis - before.cpu_millis) / elapsed / now.cores;
   earlierReadings.set(now.name, {...now, busy});
   return busy;
 }
@@ -17,8 +19,9 @@ function busyShare(now) {
 // Why a node is not ready: in its own words if it answers, and otherwise as the cluster sees it.
 function problemOf(node, now) {
   if (node.waiting_for.length) return `Does not vote until these witnesses answer: ${node.waiting_for.join(", ")}`;
-  if (node.state === "behind") return "Lacks some of its shards' data: its disk is full, or it is fetching what it missed.";
-  if (now) return now.not_ready?.message;
+  if (now?.not_ready) return now.not_ready.message;
+  if (now && node.state === "behind") return "Lacks some of its shards' data. It is fetching what it missed, or has no room for it.";
+  if (now) return undefined;
   if (node.state === "drained") return undefined;
   if (node.state === "lost") return "Given up as lost. Its replicas are rebuilt on other nodes.";
   if (node.state === "starved") return "Gets so little CPU that it does nothing but consensus.";
@@ -29,7 +32,7 @@ function drawNode({node, now, problem}, isCompact) {
   const busy = now ? busyShare(now) : NaN;
   const state = now?.not_ready?.reason.replaceAll("_", " ") ?? (!now && node.state === "up" ? "silent" : node.state);
   const load = !now ? "no answer" : `${isNaN(busy) ? "…" : Math.round(100 * busy)}% CPU, ${now.attempts} attempts`;
-  const holds = node.role === "storage" ? `${node.replicas} replicas, leads ${node.leaders}` : "compute";
+  const holds = node.role === "storage" ? `${node.replicas} replicas, ${now ? `leads ${now.led_shards}` : "out of reach"}` : "compute";
   const machine = now ? `${now.release}, ${size(now.disk_free_bytes)} of ${size(now.disk_size_bytes)} free` : "";
   const health = problem ? "failing" : node.state === "up" ? "healthy" : "";
   return isCompact
@@ -42,10 +45,31 @@ function drawNode({node, now, problem}, isCompact) {
 function drawProblems(nodes) {
   const groups = [...Map.groupBy(nodes.filter(({problem}) => problem), ({problem}) => problem)];
   $("#problems").hidden = !groups.length;
-  $("#problems div").replaceChildren(
+  $("#problem-list").replaceChildren(
     ...groups.slice(0, MAX_PROBLEMS).map(([problem, group]) =>
       html("p", {}, html("b", {}, someNames(group.map(({node}) => node.name))), ": ", problem)),
     groups.length > MAX_PROBLEMS ? faint("Run driftwood status for the rest.") : "");
+}
+
+// The failure detector takes a few seconds to suspect a node, and until then the cluster's own figures count on it.
+function drawSummary(cluster, nodes) {
+  const silent = nodes.filter(({node, now}) => !now && node.state === "up").map(({node}) => node.name);
+  const state = cluster.settled && !silent.length ? "settled" : `not settled${cluster.moving ? `, ${cluster.moving} groups moving` : ""}`;
+  const isDown = cluster.availability.shards < cluster.shards;
+  const data = silent.length && !isDown ? `No answer from ${someNames(silent)}, so some shards may be unavailable.` : cluster.availability.message;
+  const lostFiles = Math.max(0, ...cluster.nodes.map(node => node.lost_files));
+  show("#summary", `${nodes.length} nodes, ${state}. `, html("span", {class: isDown || silent.length ? "bad" : ""}, data),
+    lostFiles ? html("span", {class: "bad"}, ` Lost files: ${lostFiles} or more. Run driftwood status.`) : "",
+    cluster.nodes.some(node => node.state === "waiting") ? " Nodes wait for their witnesses: run driftwood status." : "");
+}
+
+// Counts are in the nodes' memories, so they lack what a node did before it started, and all that an absent one did.
+function drawGaps(nodes) {
+  const names = condition => someNames(nodes.filter(condition).map(({node}) => node.name));
+  const young = names(({now}) => now?.uptime_millis < HOUR_MS), absent = names(({now, problem}) => !now && problem);
+  const youngest = Math.min(...nodes.map(({now}) => now?.uptime_millis ?? Infinity));
+  $("#restarted").textContent = young && `Counts begin when a node starts, and ${young} started within the hour, the last ${duration(youngest)} ago.`;
+  for (const note of document.querySelectorAll(".absent")) note.textContent = absent && `The figures of ${absent} are missing.`;
 }
 
 function drawCluster(cluster, activity) {
@@ -55,9 +79,8 @@ function drawCluster(cluster, activity) {
   const racks = [...Map.groupBy(nodes, ({node}) => node.rack)].sort(([a], [b]) => a.localeCompare(b, undefined, {numeric: true}));
   $("#racks").replaceChildren(...racks.map(([rack, members]) =>
     html("div", {}, html("h3", {}, `rack ${rack}`), ...members.map(member => drawNode(member, isCompact)))));
-  $("#summary").textContent = `${cluster.nodes.length} nodes, ${cluster.shards} shards, `
-    + (cluster.settled ? "settled" : `${cluster.degraded} groups degraded, ${cluster.moving} moving`)
-    + (cluster.nodes.some(node => node.state === "waiting") ? ". Nodes wait for their witnesses: run driftwood status" : "");
+  drawSummary(cluster, nodes);
+  drawGaps(nodes);
   drawProblems(nodes);
 }
 
