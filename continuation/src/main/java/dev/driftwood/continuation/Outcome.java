@@ -19,6 +19,7 @@ public sealed interface Outcome {
      * The function's own fault: running it again with the same answers would fail again.
      *
      * @param code one of the constants here, or a word that the function chose
+     * @param stderr begins with its standard output
      */
     record Failed(String code, String message, String stderr) implements Outcome {
         /** It exited with a status other than zero. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An accepted invocation, as its home knows it. Once it has ended, it never changes.
  *
  * @param result what the function printed; null unless it succeeded
- * @param log what the function printed to its standard error
+ * @param log what the function printed to its standard error, after its standard output if it failed
  * @param writes one for each object that it changed; empty unless it succeeded, or failed under format V37
  * @param trace the hops of the attempt that ended it
  * @param reused whether it took over an identical invocation's work up to its first write

@@ -170,11 +170,14 @@ public final class HostState {
         effects.requireAnswerTaken();
     }
 
-    /** Nothing is saved after a failure. The guest's stack is shown after what it logged. */
+    /** Nothing is saved after a failure. It has no result, so its log has what it printed, then what it logged, and then its stack. */
     public Outcome fail(Failure why, String guestStack) {
-        String logged = stderr.text();
-        boolean midLine = !guestStack.isEmpty() && !logged.isEmpty() && !logged.endsWith("\n");
-        return new Failed(why.code(), String.valueOf(why.getMessage()), logged + (midLine ? "\n" : "") + guestStack);
+        String log = joinLines(joinLines(stdout.text(), stderr.text()), guestStack);
+        return new Failed(why.code(), String.valueOf(why.getMessage()), log);
+    }
+
+    private static String joinLines(String first, String second) {
+        return first.isEmpty() || second.isEmpty() || first.endsWith("\n") ? first + second : first + "\n" + second;
     }
 
     /** Saves every file, as the end of any process would, and suspends like a host call to do so. */

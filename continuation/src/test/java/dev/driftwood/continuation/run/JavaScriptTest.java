@@ -261,6 +261,17 @@ class JavaScriptTest {
                 .containsSubsequence("Error: odd", "at half (sums.ts:4:", "at script.js:2:");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            console.error('then'); throw new Error('odd');
+            driftwood.fork([1], () => { console.log('then'); throw new Error('odd'); });
+            """)
+    void aFailureKeepsWhatTheScriptPrinted(String failing) throws IOException {
+        BothEngines script = Scripts.load(folder, "console.log('first', driftwood.args.n);" + failing);
+
+        assertThat(failure(bothWays(script, inputs("{\"n\": 1}"))).stderr()).contains("first 1\nthen\n");
+    }
+
     @Test
     void aSyntaxErrorFailsTheBuildWithItsFileAndLine() {
         assertThatThrownBy(() -> Scripts.load(folder, "let a = 1;\nlet b = ;")).hasMessageContaining("script.js:2:8");

@@ -1450,7 +1450,7 @@ components:
         trace: {type: array, items: {$ref: "#/components/schemas/Hop"}}
         function: {type: [string, "null"]}
         function_version: {type: [integer, "null"]}
-        log: {type: [string, "null"], description: What the function printed to its standard error}
+        log: {type: [string, "null"], description: What the function printed to its standard error. That of a failure begins with its standard output}
         attempts: {type: integer}
         cpu_micros: {type: integer, description: The CPU time of the function's own code in the attempt that ended it}
         reused: {type: boolean, description: It took over the computing of an invocation that had looked at the same things}
