@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.membership;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.protobuf.UInt32Value;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
@@ -25,6 +27,7 @@ import dev.driftwood.replication.map.MapUpdates;
 import dev.driftwood.replication.map.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -36,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>Why no release meets a format that it lacks: every member first seals its folder with the new format, after which an older release
  * neither opens that folder nor is admitted as its peer. Only then does the map name the format, in a revision of the very epoch whose
  * members were asked. A later member gets its first map from one of those. Only then do the groups switch.
+ * A member that is lost, or is drained and silent, is not waited for. If it returns with an older release, the others refuse it.
  */
 public final class FormatUpgrade implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(FormatUpgrade.class);
@@ -82,8 +86,13 @@ public final class FormatUpgrade implements AutoCloseable {
         List<NodeId> members = map.members().stream()
                 .filter(member -> !member.lost())
                 .map(Member::id)
-                .toList();
+                .collect(toCollection(ArrayList::new));
         Map<NodeId, Integer> newest = sealAll(members, 0, deadline);
+        for (Member drained : FileCensus.emptiedIn(map)) {
+            if (!newest.containsKey(drained.id())) {
+                members.remove(drained.id());
+            }
+        }
         int format = newest.values().stream().reduce(FormatVersion.current().number(), Math::max);
         List<String> behind = members.stream()
                 .filter(node -> newest.getOrDefault(node, 0) < format)

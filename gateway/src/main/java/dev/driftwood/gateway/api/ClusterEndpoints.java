@@ -73,7 +73,7 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
             FormatUpgrade.Outcome outcome = membership.upgrade().finish(Api.deadline());
             if (!outcome.heldBackBy().isEmpty()) {
                 throw ErrorCode.TOO_FEW_NODES.because(
-                        "Nothing was changed. These nodes do not answer, or run a release that lacks format V%d: %s."
+                        "Nothing was changed. These nodes do not answer, or run a release that lacks format V%d: %s. Start them on the new release, or drain and stop them."
                                 .formatted(outcome.format(), String.join(", ", outcome.heldBackBy())));
             }
             return Json.response(200, Map.of("format", outcome.format()));
