@@ -9,6 +9,7 @@ import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.ClusterFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -70,8 +71,14 @@ class RealClientsTest {
     }
 
     private void run(String interpreter, String script) {
-        ClusterFile keys = cluster.describe();
-        ExternalCommand.of(
+        String path = Checkout.root().resolve("lab/src/test/clients/" + script).toString();
+        asClientOf(cluster.describe(), home, interpreter, path).run();
+    }
+
+    /** @param command may begin with further variables */
+    static ExternalCommand asClientOf(ClusterFile keys, Path home, String... command) {
+        return new ExternalCommand(List.of(command))
+                .inside(ExternalCommand.of(
                         "env",
                         "--ignore-environment",
                         "--chdir=" + home,
@@ -85,11 +92,6 @@ class RealClientsTest {
                         "DRIFTWOOD_TOKEN=" + keys.token(),
                         "NODE_PATH=" + Checkout.root().resolve("build/javascript-client/node_modules"),
                         "STORAGE_NODE=" + keys.nodes().getFirst().url(),
-                        "COMPUTE_NODE=" + keys.nodes().getLast().url(),
-                        interpreter,
-                        Checkout.root()
-                                .resolve("lab/src/test/clients/" + script)
-                                .toString())
-                .run();
+                        "COMPUTE_NODE=" + keys.nodes().getLast().url()));
     }
 }
