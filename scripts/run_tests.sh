@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # run_tests.sh [--quick | PATTERN]: runs the test classes, after Maven's profile `suite` has built them: all, those that
-# need no cluster and no codec, or those whose MODULE/CLASS matches.
+# need no cluster and no codec, or those whose MODULE/CLASS matches. `--list PATTERN` only prints what each needs.
 #
 # Maven would finish one module's tests before it began the next one's, and most cores would wait for each module's
 # slowest class. Here the classes of all modules share two queues, and each runs with its module's class path and folder.
@@ -9,7 +9,7 @@ set -euo pipefail
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 reports=$root/build/test-reports
 
-# What a class needs is told by the fixtures that it names.
+# What a class needs is told by the fixtures that it names, or that its superclasses name.
 readonly NEEDS_PROCESSES='\b(ClusterFixture|LocalCluster|Campaign|Terminal|Workbench|Corpus|lab\.invocation)\b'
 readonly NEEDS_CLUSTER_OR_CODEC='\b(TestCluster|StoreRig|StoreScenario|Scripts|[A-Za-z]*Simulation(Test)?|RealCodecTest)\b|build/(examples|functions|tools)'
 # It measures its JVM, which other classes would disturb.
@@ -22,18 +22,28 @@ readonly CORES_FOR_OTHERS=5
 readonly CLASSES_IN_A_JVM=6
 readonly LINES_OF_A_FAILURE=6
 
+# lineage SOURCE: prints it and the sources of its superclasses, as far as those are under the current folder.
+lineage() {
+  local parent source
+  echo "$1"
+  parent=$(tr '\n' ' ' <"$1" | sed -nE "s/.*\bclass $(basename "$1" .java)(<[^{]*>)? +extends +(\w+).*/\2/p")
+  [ -n "$parent" ] || return 0
+  find dev -name "$parent.java" | while read -r source; do lineage "$source"; done
+}
+
 # Prints KIND MODULE CLASS. The last modules have the slowest tests, so they go first.
 list_classes() {
-  local module source kind
+  local module source sources kind
   for module in $(sed -nE 's|.*<module>(.*)</module>.*|\1|p' "$root/pom.xml" | tac); do
     [ -d "$root/$module/src/test/java" ] || continue
     cd "$root/$module/src/test/java"
     find dev -name '*Test.java' | sort | while read -r source; do
       local class=${source%.java} && class=${class//\//.}
       [[ $module/$class =~ $1 ]] || continue
-      if grep -qE "$NEEDS_PROCESSES" "$source"; then kind=processes
-      elif grep -qE "$NEEDS_CLUSTER_OR_CODEC" "$source"; then kind=slow
-      elif grep -qE "$NEEDS_OWN_JVM" "$source"; then kind=alone
+      mapfile -t sources < <(lineage "$source")
+      if grep -qE "$NEEDS_PROCESSES" "${sources[@]}"; then kind=processes
+      elif grep -qE "$NEEDS_CLUSTER_OR_CODEC" "${sources[@]}"; then kind=slow
+      elif grep -qE "$NEEDS_OWN_JVM" "${sources[@]}"; then kind=alone
       else kind=shared
       fi
       echo "$kind $module $class"
@@ -88,6 +98,7 @@ digest() {
   fi | cut -c -300
 }
 
+if [ "${1:-}" = --list ]; then list_classes "${2:-.}"; exit; fi
 pattern=${1:-.}
 [ "$pattern" != --quick ] || pattern=.
 classes=$(list_classes "$pattern")
@@ -114,7 +125,7 @@ done <"$reports/failed"
 # JUnit reports a test that is marked ExpectedToFail as aborted, with these words.
 sed -nE 's/.* Failed as expected: //p' "$reports"/*.log | sort >"$reports/known-issues"
 expected=$(wc -l <"$reports/known-issues")
-printf '\n%d failed as expected, each for an entry of docs/known-issues.md\n' "$expected"
+printf '\n%d failed as expected, each for an entry of docs/known-issues.md or docs/limits.md\n' "$expected"
 uniq -c "$reports/known-issues"
 while read -r log; do digest "$log"; done <"$reports/failed"
 printf '%d passed, %d failed, %d skipped\n' "$(total 'tests successful')" \
