@@ -9,51 +9,58 @@ import com.sun.jdi.connect.AttachingConnector;
 import com.sun.jdi.connect.IllegalConnectorArgumentsException;
 import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.ClassPrepareEvent;
+import com.sun.jdi.event.Event;
 import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.EventRequest;
 import dev.driftwood.lab.cluster.LabNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/**
- * Keeps every split of an {@link OldCluster} from its last step, for as long as its nodes run. A debugger tells each leader
- * that the child has committed nothing yet. So the child is made and elects a leader, and the parent stays frozen.
- */
-final class HeldSplit {
-    private static final String OLD_CLASS = "dev.driftwood.cluster.consensus.replica.Birth";
-    private static final String OLD_METHOD = "childHasCommitted";
+/** A debugger on running nodes of an {@link OldCluster}, so that they can be stopped at an exact step. A node takes only one. */
+final class Breakpoints {
+    interface Action {
+        /** Returns whether the thread goes on. */
+        boolean at(ThreadReference thread) throws Exception;
+    }
 
-    private volatile boolean isReached;
+    private record Breakpoint(String method, Action action) {}
 
-    HeldSplit(List<LabNode> nodes) throws IOException, IllegalConnectorArgumentsException {
-        for (LabNode node : nodes) {
+    private final List<VirtualMachine> nodes = new ArrayList<>();
+
+    Breakpoints(List<LabNode> running) throws IOException, IllegalConnectorArgumentsException {
+        for (LabNode node : running) {
             VirtualMachine vm = attach(node);
-            var loads = vm.eventRequestManager().createClassPrepareRequest();
-            loads.addClassFilter(OLD_CLASS);
-            loads.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
-            loads.enable();
-            vm.classesByName(OLD_CLASS).stream()
-                    .filter(ReferenceType::isPrepared)
-                    .forEach(HeldSplit::setBreakpoint);
+            nodes.add(vm);
             Thread.ofPlatform().daemon().start(() -> listen(vm));
         }
     }
 
-    boolean isReached() {
-        return isReached;
+    /** Acts whenever a thread enters the method. The names are the old release's. */
+    void add(String type, String method, Action action) {
+        var breakpoint = new Breakpoint(method, action);
+        for (VirtualMachine vm : nodes) {
+            var loads = vm.eventRequestManager().createClassPrepareRequest();
+            loads.addClassFilter(type);
+            enable(loads, breakpoint);
+            vm.classesByName(type).stream()
+                    .filter(ReferenceType::isPrepared)
+                    .forEach(loaded -> set(loaded, breakpoint));
+        }
     }
 
-    private void listen(VirtualMachine vm) {
+    private static void listen(VirtualMachine vm) {
         try {
             while (true) {
                 EventSet events = vm.eventQueue().remove();
-                switch (events.iterator().next()) {
-                    case BreakpointEvent stop -> answerNo(stop.thread());
-                    case ClassPrepareEvent loaded -> setBreakpoint(loaded.referenceType());
-                    default -> {}
+                boolean goesOn = true;
+                for (Event event : events) {
+                    goesOn &= event.request() == null || handle(event);
                 }
-                events.resume();
+                if (goesOn) {
+                    events.resume();
+                }
             }
         } catch (VMDisconnectedException _) {
             // The node has stopped.
@@ -62,18 +69,23 @@ final class HeldSplit {
         }
     }
 
-    private void answerNo(ThreadReference thread) throws Exception {
-        thread.forceEarlyReturn(thread.virtualMachine().mirrorOf(false));
-        isReached = true;
+    private static boolean handle(Event event) throws Exception {
+        var breakpoint = (Breakpoint) event.request().getProperty(Breakpoint.class);
+        if (event instanceof ClassPrepareEvent loaded) {
+            set(loaded.referenceType(), breakpoint);
+        }
+        return !(event instanceof BreakpointEvent stop) || breakpoint.action().at(stop.thread());
     }
 
-    private static void setBreakpoint(ReferenceType type) {
-        var breakpoint = type.virtualMachine()
-                .eventRequestManager()
-                .createBreakpointRequest(
-                        type.methodsByName(OLD_METHOD).getFirst().location());
-        breakpoint.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
-        breakpoint.enable();
+    private static void set(ReferenceType type, Breakpoint breakpoint) {
+        var entry = type.methodsByName(breakpoint.method()).getFirst().location();
+        enable(type.virtualMachine().eventRequestManager().createBreakpointRequest(entry), breakpoint);
+    }
+
+    private static void enable(EventRequest request, Breakpoint breakpoint) {
+        request.putProperty(Breakpoint.class, breakpoint);
+        request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
+        request.enable();
     }
 
     private static VirtualMachine attach(LabNode node) throws IOException, IllegalConnectorArgumentsException {

@@ -9,6 +9,7 @@ import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** An earlier release's real nodes are killed under load, and the present code starts on their folders. */
 final class KilledClusterUpgrade {
@@ -20,7 +21,7 @@ final class KilledClusterUpgrade {
      * The three replicas get the same state in three ways. {@code applied} has flushed what the old code made of the log,
      * {@code crashed} replays its own log with the new code, and {@code behind} is sent the others' entries and applies those.
      */
-    static void assertKeepsEverything(OldRelease release, ClusterFixture fixture) {
+    static void assertKeepsEverything(OldRelease release, ClusterFixture fixture) throws Exception {
         try (var old = new OldCluster(release, fixture, 3)) {
             LocalCluster lab = old.lab();
             LabNode applied = lab.node("s0");
@@ -30,8 +31,14 @@ final class KilledClusterUpgrade {
             old.start();
             old.kill(behind);
             var data = StoredData.madeBy(old, api);
-            var writers = new Writers();
-            writers.runInto(crashed.client(), () -> old.kill(crashed));
+            var breakpoints = new Breakpoints(List.of(applied, crashed));
+            Optional<HeldCommits> commits =
+                    release.isV47() ? Optional.of(new HeldCommits(api, release)) : Optional.empty();
+            var writers = new Writers(release);
+            writers.runInto(crashed.client(), () -> {
+                commits.ifPresent(held -> held.begin(breakpoints));
+                old.kill(crashed);
+            });
             old.stop(List.of(applied));
             crashed.powerOff();
 
@@ -39,20 +46,24 @@ final class KilledClusterUpgrade {
             assertThat(old.runToItsEnd(applied)).isEqualTo(CANNOT_START);
             assertThat(applied.log())
                     .contains(
-                            release.isV37()
-                                    ? "this release knows only format 37"
-                                    : "this release reads only the formats [37, 40]");
+                            switch (release.format()) {
+                                case V37 -> "this release knows only format 37";
+                                case V40 -> "this release reads only the formats [37, 40]";
+                                default -> "this release reads only the formats [37, 40, 47]";
+                            });
 
             // The old release compiled for both engines, and each must use that or compile anew.
             behind.setSetting("engine", "jvm");
             // Neither has rebooted, so they need no word from the third.
             old.upgrade(List.of(applied, behind));
+            commits.ifPresent(held -> held.assertEachTakesEffectOnceAt(Api.of(behind)));
             writers.assertNothingLostOrRepeatedAt(Api.of(behind));
             data.assertReadBackThrough(List.of(applied, behind));
 
             old.upgrade(List.of(crashed));
             old.assertStillTheSameMembers(lab.nodes(), api.awaitSettled());
             applied.kill();
+            commits.ifPresent(held -> held.assertEachTakesEffectOnceAt(api));
             writers.assertNothingLostOrRepeatedAt(api);
             data.assertReadBackThrough(List.of(crashed, behind));
             data.assertCarriedOnBy(api);

@@ -9,7 +9,7 @@ class KilledClusterUpgradeTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     @Test
-    void writesThatExistOnlyAsOldLogEntriesApplyAlikeOnEveryReplica() {
+    void writesThatExistOnlyAsOldLogEntriesApplyAlikeOnEveryReplica() throws Exception {
         KilledClusterUpgrade.assertKeepsEverything(OldRelease.v37(), LAB);
     }
 }

@@ -9,7 +9,7 @@ class KilledV40ClusterUpgradeTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     @Test
-    void writesThatExistOnlyAsOldLogEntriesApplyAlikeOnEveryReplica() {
+    void writesThatExistOnlyAsOldLogEntriesApplyAlikeOnEveryReplica() throws Exception {
         KilledClusterUpgrade.assertKeepsEverything(OldRelease.v40(), LAB);
     }
 }

@@ -42,6 +42,7 @@ final class OldCluster implements AutoCloseable {
         this.release = release;
         this.lab = fixture.create(ClusterSpec.of(storageNodes, 0).withSetting("cluster.secret", SECRET));
         this.settings = String.join("\n", settings);
+        lab.nodes().forEach(node -> settingsFromV47(node).forEach(node::setSetting));
     }
 
     LocalCluster lab() {
@@ -108,6 +109,17 @@ final class OldCluster implements AutoCloseable {
         List.copyOf(processes.keySet()).forEach(this::kill);
     }
 
+    static Path furtherDiskOf(LabNode node) {
+        return node.dataDir().resolveSibling("further-disk");
+    }
+
+    /** They are the same before and after. */
+    private Map<String, String> settingsFromV47(LabNode node) {
+        return release.isV47()
+                ? Map.of("store.disks", Folders.create(furtherDiskOf(node)).toString())
+                : Map.of();
+    }
+
     private static Map<String, String> idsIn(JsonNode status) {
         return status.path("nodes")
                 .valueStream()
@@ -153,6 +165,7 @@ final class OldCluster implements AutoCloseable {
                 "auth.token = " + owner.token(),
                 "auth.access_key = " + owner.accessKey(),
                 "auth.secret_key = " + owner.secretKey(),
+                settingsFromV47(node).entrySet().stream().map(Object::toString).collect(joining("\n")),
                 settings);
     }
 

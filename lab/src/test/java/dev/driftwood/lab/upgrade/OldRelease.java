@@ -22,6 +22,15 @@ record OldRelease(FormatVersion format, Path root) {
         return build(FormatVersion.V40, "38cb58ed");
     }
 
+    /** The last that wrote format V47. */
+    static OldRelease v47() {
+        return build(FormatVersion.V47, "a37c69a0");
+    }
+
+    boolean isV47() {
+        return format == FormatVersion.V47;
+    }
+
     boolean isV37() {
         return format == FormatVersion.V37;
     }
@@ -51,7 +60,8 @@ record OldRelease(FormatVersion format, Path root) {
                 "@" + root.resolve("lab/crowded.options"),
                 "-XX:CompilerDirectivesFile=" + root.resolve("lab/crowded.json"),
                 "-XX:MaxRAM=3g",
-                "-XX:ActiveProcessorCount=4",
+                // A thread that HeldCommits holds keeps its carrier.
+                "-XX:ActiveProcessorCount=" + (isV47() ? 24 : 4),
                 "-Ddriftwood.prepared.cache=" + root.resolve("build/prepared")));
         command.addAll(List.of(jvmOptions));
         command.addAll(List.of("-cp", root + "/jars/*", "dev.driftwood.node.Main", "--config", config.toString()));

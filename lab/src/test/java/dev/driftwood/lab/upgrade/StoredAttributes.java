@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 /** What releases keep from format V40 on: tags, checksums, lifecycle rules, and objects in a table's blob files. */
-final class StoredAttributes {
+final class StoredAttributes implements StoredData.Feature {
     private static final String CHECKSUM = "x-amz-checksum-crc32";
 
     /** The check value of CRC-32, 0xCBF43926. */
@@ -34,7 +34,8 @@ final class StoredAttributes {
         assertReadBackThrough(old);
     }
 
-    void assertReadBackThrough(Api api) {
+    @Override
+    public void assertReadBackThrough(Api api) {
         assertThat(api.send("GET", "/ruled/digits?tagging", "").text()).contains("<Key>owner</Key><Value>Ada</Value>");
         assertThat(api.ask("GET", "/ruled/digits", new byte[0], "x-amz-checksum-mode", "ENABLED")
                         .header(CHECKSUM))
@@ -45,7 +46,8 @@ final class StoredAttributes {
     }
 
     /** The old rules still delete what is due, and nothing else. */
-    void assertCarriedOnBy(Api api) {
+    @Override
+    public void assertCarriedOnBy(Api api) {
         api.put("ruled/due/one", "expires");
         Api.until(() -> api.text("ruled/due/one"), String::isEmpty);
         assertReadBackThrough(api);

@@ -1,20 +1,37 @@
 package dev.driftwood.lab.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.cluster.LabNode;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** One of each thing that a cluster keeps for its users. */
-record StoredData(StoredObjects objects, StoredFunctions functions, Optional<StoredAttributes> attributes) {
+record StoredData(StoredObjects objects, StoredFunctions functions, List<Feature> features) {
+    /** Something that not every release had. */
+    interface Feature {
+        void assertReadBackThrough(Api api);
+
+        void assertCarriedOnBy(Api api);
+    }
+
     static StoredData madeBy(OldCluster old, Api api) {
         var objects = new StoredObjects(api);
         var signer = RawUrlSigner.ownerOf(old.lab().describe());
-        return new StoredData(
-                objects,
-                new StoredFunctions(api, old.release(), objects, signer),
-                old.release().isV37() ? Optional.empty() : Optional.of(new StoredAttributes(api)));
+        var functions = new StoredFunctions(api, old.release(), objects, signer);
+        var features = new ArrayList<Feature>();
+        if (!old.release().isV37()) {
+            features.add(new StoredAttributes(api));
+        }
+        if (old.release().isV47()) {
+            features.add(new StoredVersions(api));
+            features.add(new StoredJobs(api));
+            assertThat(OldCluster.furtherDiskOf(old.lab().node("s0")))
+                    .isDirectoryRecursivelyContaining("glob:**/hash-*/*");
+        }
+        return new StoredData(objects, functions, features);
     }
 
     /** A node that holds a key's shard reads its own replica. */
@@ -22,7 +39,7 @@ record StoredData(StoredObjects objects, StoredFunctions functions, Optional<Sto
         Parallel.forEach(nodes.stream().map(Api::of).toList(), api -> {
             functions.assertReadBackThrough(api);
             objects.assertReadBackThrough(api);
-            attributes.ifPresent(stored -> stored.assertReadBackThrough(api));
+            features.forEach(stored -> stored.assertReadBackThrough(api));
             functions.assertOldModulesRunAt(api);
         });
     }
@@ -31,7 +48,7 @@ record StoredData(StoredObjects objects, StoredFunctions functions, Optional<Sto
     void assertCarriedOnBy(Api api) {
         functions.assertCarriedOnBy(api, objects);
         objects.assertCarriedOnBy(api);
-        attributes.ifPresent(stored -> stored.assertCarriedOnBy(api));
+        features.forEach(stored -> stored.assertCarriedOnBy(api));
         objects.assertReadBackThrough(api);
     }
 }

@@ -195,7 +195,7 @@ final class StoredFunctions {
                 Json.compact(Map.of("prefix", prefix, "function", function, "arguments", arguments)));
     }
 
-    private static Object appendingTo(String object) {
+    static Object appendingTo(String object) {
         return Map.of("key", object, "line", "{key}");
     }
 

@@ -24,9 +24,9 @@ final class StoredObjects {
     private static final int OF_EACH_SIZE = 100;
 
     /** Beyond 64 KiB, an object is a file and no longer a row. */
-    private static final int FILE_BYTES = 70_000;
+    static final int FILE_BYTES = 70_000;
 
-    private static final int PART_BYTES = 5 << 20;
+    static final int PART_BYTES = 5 << 20;
     private static final int AT_ONCE = 8;
     private static final String ORIGIN = "https://example.com";
     private static final String VERSION = "X-Driftwood-Version";
@@ -150,19 +150,19 @@ final class StoredObjects {
         return written;
     }
 
-    private static String beginUpload(Api api, String object) {
+    static String beginUpload(Api api, String object) {
         return elements(api.send("POST", "/" + object + "?uploads", ""), "UploadId")
                 .getFirst();
     }
 
     /** Returns the part as a completion names it. */
-    private static String putPart(Api api, String object, String upload, int number, byte[] bytes) {
+    static String putPart(Api api, String object, String upload, int number, byte[] bytes) {
         String target = "/%s?partNumber=%d&uploadId=%s".formatted(object, number, NodeClient.escape(upload));
         String etag = api.ask("PUT", target, bytes).orThrow().header("ETag").orElseThrow();
         return "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, etag);
     }
 
-    private static void complete(Api api, String object, String upload, String... parts) {
+    static void complete(Api api, String object, String upload, String... parts) {
         api.send(
                 "POST",
                 "/" + object + "?uploadId=" + NodeClient.escape(upload),
@@ -178,7 +178,7 @@ final class StoredObjects {
         return new Api(new NodeClient(api.client().url(), token));
     }
 
-    private static Response getAsStranger(Api api, String object) {
+    static Response getAsStranger(Api api, String object) {
         HttpRequest request = HttpRequest.newBuilder(api.client().url().resolve(NodeClient.path(object)))
                 .header("Origin", ORIGIN)
                 .build();
@@ -196,11 +196,11 @@ final class StoredObjects {
                 .toList();
     }
 
-    private static long versionOf(Response response) {
+    static long versionOf(Response response) {
         return Long.parseLong(response.header(VERSION).orElseThrow());
     }
 
-    private static List<String> elements(Response xml, String name) {
+    static List<String> elements(Response xml, String name) {
         return Pattern.compile("<" + name + ">([^<]*)<")
                 .matcher(xml.orThrow().text())
                 .results()

@@ -25,7 +25,17 @@ final class Writers {
     private final AtomicInteger sent = new AtomicInteger();
     private final Set<Integer> confirmedPuts = ConcurrentHashMap.newKeySet();
     private final Map<Integer, InvocationReply> confirmedAppends = new ConcurrentHashMap<>();
+    private final Map<Integer, String> ids = new ConcurrentHashMap<>();
+    private final OldRelease release;
     private volatile boolean isOver;
+
+    Writers(OldRelease release) {
+        this.release = release;
+    }
+
+    static String idRoutedTo(String object) {
+        return NodeClient.newId(Map.of("output", object));
+    }
 
     /** Returns after the fault, which comes while requests are in flight. */
     void runInto(NodeClient client, Runnable fault) {
@@ -119,12 +129,14 @@ final class Writers {
         return StoredObjects.bytes(number, number % 4 == 0 ? 100_000 : 100);
     }
 
-    private static String idOf(int number) {
-        return "load-" + number;
+    /** A routed one commits its append and its outcome in one entry. */
+    private String idOf(int number) {
+        return ids.computeIfAbsent(
+                number, _ -> release.isV47() && number % 2 == 1 ? idRoutedTo(LOG) : "load-" + number);
     }
 
     /** A resend must have the same bytes, which a map does not promise. */
-    private static String argumentsOf(int number) {
+    private String argumentsOf(int number) {
         return "{\"key\": \"%s\", \"line\": \"%s\"}".formatted(LOG, idOf(number));
     }
 }
