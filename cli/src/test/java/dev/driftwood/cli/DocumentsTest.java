@@ -64,14 +64,20 @@ class DocumentsTest {
     }
 
     @Test
-    void theKnownIssuesAreThoseThatTestsShow() {
-        String section = Folders.read(ROOT.resolve("docs/known-issues.md"));
+    void everyKnownIssueHasAFailingTestAndEveryOtherSuchTestShowsALimit() {
+        List<String> limits = titlesIn("docs/limits.md");
         Stream<String> shown = Stream.of(ROOT.toFile().list())
                 .filter(module -> !module.equals("testing"))
                 .flatMap(module -> filesIn(module + "/src/test", ".java"))
                 .flatMap(source -> found("@ExpectedToFail\\(\\s*issue =\\s*\"([^\"]+)\"", Folders.read(source)));
-        assertThat(found("(?m)^- \\*\\*(.+?)\\.?\\*\\*", section))
-                .containsExactlyInAnyOrderElementsOf(shown.collect(toSet()));
+        assertThat(titlesIn("docs/known-issues.md"))
+                .containsExactlyInAnyOrderElementsOf(
+                        shown.filter(title -> !limits.contains(title)).collect(toSet()));
+    }
+
+    private static List<String> titlesIn(String page) {
+        return found("(?m)^- \\*\\*(.+?)[.,:]?\\*\\*", Folders.read(ROOT.resolve(page)))
+                .toList();
     }
 
     private static Stream<String> found(String pattern, String text) {

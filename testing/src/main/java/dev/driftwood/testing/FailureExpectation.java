@@ -39,6 +39,6 @@ final class FailureExpectation implements InvocationInterceptor {
             throw new AssertionError("The test failed, but not with \"" + expected.with() + "\"", failure);
         }
         throw new AssertionError("The test passed. If \"" + expected.issue()
-                + "\" is fixed, remove the test's mark and its entry in docs/known-issues.md.");
+                + "\" is fixed, remove the test's mark and its entry in docs/known-issues.md or docs/limits.md.");
     }
 }
