@@ -312,6 +312,10 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3203](3203-backups-gave-up-on-other-stores.md) | Backups gave up on stores that throttle, and sent trailers |
 | [3320](3320-the-console-said-false-things.md) | The console and `status` said false things |
 | [3321](3321-the-site-judged-uploads-by-name.md) | The example site judged uploads by name, and showed the wrong photo |
+| [3341](3341-quick-tests-needed-codecs.md) | The quick tests needed codecs |
+| [3342](3342-a-failure-dropped-its-output.md) | A failure dropped what it had printed |
+| [3343](3343-drained-nodes-blocked-an-upgrade.md) | Drained nodes blocked the end of an upgrade |
+| [3344](3344-the-guide-for-moving-in-failed.md) | The guide for moving in failed |
 
 ## Saved data: consensus, old disks and full disks
 
