@@ -24,9 +24,10 @@ readonly LINES_OF_A_FAILURE=6
 
 # lineage SOURCE: prints it and the sources of its superclasses, as far as those are under the current folder.
 lineage() {
-  local parent source
+  local name=${1##*/} parent source
+  name=${name%.java}
   echo "$1"
-  parent=$(tr '\n' ' ' <"$1" | sed -nE "s/.*\bclass $(basename "$1" .java)(<[^{]*>)? +extends +(\w+).*/\2/p")
+  parent=$(tr '\n' ' ' <"$1" | sed -nE "s/.*\bclass $name(<[^{]*>)? +extends +(\w+).*/\2/p")
   [ -n "$parent" ] || return 0
   find dev -name "$parent.java" | while read -r source; do lineage "$source"; done
 }
