@@ -76,6 +76,11 @@ class Browser:
         self.until("window.release")
         self.evaluate("window.release()")
 
+    def open_console(self, node, width=1200):
+        self.call("Emulation.setDeviceMetricsOverride", width=width, height=900, deviceScaleFactor=1, mobile=False)
+        self.call("Page.navigate", url=node + "/console")
+        self.wait_for("token")
+
     def enter(self, form, text):
         self.evaluate(f"document.querySelector('{form} input').select()")
         self.call("Input.insertText", text=text)
@@ -95,9 +100,7 @@ def chromium():
 
 def main(node, invocation, screenshot=None):
     with chromium() as browser:
-        browser.call("Emulation.setDeviceMetricsOverride", width=1200, height=900, deviceScaleFactor=1, mobile=False)
-        browser.call("Page.navigate", url=node + "/console")
-        browser.wait_for("token")
+        browser.open_console(node)
         browser.enter("#login", "a guess")
         browser.wait_for("not a token")
         browser.enter("#login", os.environ["DRIFTWOOD_TOKEN"])

@@ -16,9 +16,7 @@ def main(node, invocation, pid):
         def text(selector):
             return browser.evaluate(f"document.querySelector('{selector}').innerText")
 
-        browser.call("Emulation.setDeviceMetricsOverride", width=375, height=700, deviceScaleFactor=1, mobile=False)
-        browser.call("Page.navigate", url=node + "/console")
-        browser.wait_for("token")
+        browser.open_console(node, width=375)
         browser.enter("#login", "\u201ca token\u201d")
         browser.wait_for("curly quotes")
         browser.enter("#login", os.environ["DRIFTWOOD_TOKEN"])

@@ -10,7 +10,6 @@ from browser import chromium
 
 if __name__ == "__main__":
     with chromium() as browser:
-        browser.call("Page.navigate", url=sys.argv[1] + "/console")
-        browser.wait_for("token")
+        browser.open_console(sys.argv[1])
         browser.enter("#login", os.environ["DRIFTWOOD_TOKEN"])
         print(browser.wait_for(sys.argv[2]))
