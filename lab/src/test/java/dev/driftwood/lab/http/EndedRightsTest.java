@@ -34,7 +34,7 @@ class EndedRightsTest {
 
         LabNode node = cluster.node("s0");
         node.stop();
-        node.setSetting("auth.secret_key", "a new secret key").start().awaitReady();
+        node.setSetting("auth.secret_key", "a-new-secret-key").start().awaitReady();
         Retrying.untilOk(PATIENCE, () -> owner.put("box/in/private", "x"));
 
         assertThat(owner.send("GET", "/v1/triggers").json().findValuesAsText("stalled"))

@@ -28,7 +28,7 @@ import java.util.Objects;
  */
 final class OldCluster implements AutoCloseable {
     static final int DEBUGGER_PORT = 7409;
-    private static final String SECRET = "the same before and after";
+    private static final String SECRET = "the-same-before-and-after";
     private static final int SEEDS = 3;
 
     private final OldRelease release;

@@ -21,8 +21,6 @@ final class ConfigFile {
     /** As {@code openssl rand -base64} writes a long secret. Only nodes read the cluster's, and they all read it alike. */
     private static final Pattern WRAPPED_BASE64 = Pattern.compile("[A-Za-z0-9+/=\\n]+");
 
-    private static final Pattern COMMENT = Pattern.compile("^#\\s|\\s#");
-
     private final Optional<Path> path;
     private final Map<String, String> variables = new HashMap<>();
     private final Map<String, SettingLine> lines = new HashMap<>();
@@ -33,8 +31,9 @@ final class ConfigFile {
             Optional.ofNullable(environment.get(variableOf(key)))
                     .filter(text -> !text.isBlank())
                     .ifPresent(text -> variables.put(key, text.strip()));
-            if (Placeholders.areIn(key, variables.getOrDefault(key, ""))) {
-                throw mistakeIn(key, Placeholders.ADVICE);
+            Optional<String> advice = mistakeInVerbatim(key, variables.getOrDefault(key, ""));
+            if (advice.isPresent()) {
+                throw mistakeIn(key, advice.get());
             }
         }
         try {
@@ -57,6 +56,12 @@ final class ConfigFile {
                 lines.keySet().removeAll(Set.of(setting.key, setting.fileKey()));
             }
         }
+    }
+
+    private static Optional<String> mistakeInVerbatim(String key, String value) {
+        return key.equals(Setting.SECRET.key) && WRAPPED_BASE64.matcher(value).matches()
+                ? Optional.empty()
+                : SettingLine.mistakeInVerbatim(key, value);
     }
 
     private static String variableOf(String key) {
@@ -120,21 +125,9 @@ final class ConfigFile {
             String secret = Files.readString(file)
                     .replace(SettingLine.BYTE_ORDER_MARK, "")
                     .strip();
-            if (secret.matches("(?s)[" + SettingLine.QUOTES + "].*[" + SettingLine.QUOTES + "]")) {
-                throw mistakeIn(key, subject + " has quotes, which would be part of the secret");
-            }
-            if (Placeholders.areIn(setting.key, secret)) {
-                throw mistakeIn(key, subject + " holds a variable, which is not expanded");
-            }
-            if (SettingLine.INVISIBLE.matcher(secret).find()
-                    && !(setting == Setting.SECRET
-                            && WRAPPED_BASE64.matcher(secret).matches())) {
-                throw mistakeIn(
-                        key,
-                        subject + " has several lines or an invisible character, which would be part of the secret");
-            }
-            if (COMMENT.matcher(secret).find()) {
-                throw mistakeIn(key, subject + " has a comment, which would be part of the secret");
+            Optional<String> advice = mistakeInVerbatim(setting.key, secret);
+            if (advice.isPresent()) {
+                throw mistakeIn(key, "in " + subject + ", " + advice.get());
             }
             return secret;
         } catch (CharacterCodingException _) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -18,9 +19,9 @@ import java.util.stream.Collectors;
  */
 record SettingLine(int number, String key, String value) {
     static final String BYTE_ORDER_MARK = "\uFEFF";
-    static final String QUOTES = "\"'`‘’“”„";
+    private static final String QUOTES = "\"'`‘’“”„";
 
-    static final Pattern INVISIBLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ \\t]]");
+    private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ \\t]]");
 
     private static final Pattern KEY_AND_SEPARATOR = Pattern.compile("^[^=:\\s]*\\s*[=:]?\\s*");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[^\\p{L}\\p{N}])");
@@ -32,10 +33,18 @@ record SettingLine(int number, String key, String value) {
         }
     }
 
-    private static final String COMMENT = "a comment would be part of the value, unless it has a line of its own";
+    /** What a shell or a template should have replaced. As a path it would name a new folder. */
+    private static final Doubt VARIABLE = new Doubt(
+            "\\$[{(\\w]|\\{[{%]|<%|%[{(]|%[A-Za-z_]\\w{2,}%|(^|,\\s*)~", "variables and '~' are not expanded");
 
-    /** Secrets are often made of such signs, and one that is misread fails at its first use. */
-    private static final Doubt UNLESS_SECRET = new Doubt("#", COMMENT);
+    /** Hexadecimal and Base64 pass, and no variable, quote or comment does. */
+    private static final Doubt SIGN_IN_A_SECRET = new Doubt(
+            "[^\\p{L}\\p{N}+/=_.-]",
+            "a secret has only letters, digits and +/=_.- unless the settings escape a sign, since variables are not"
+                    + " expanded, and a quote, a comment or a second line would be part of the secret");
+
+    private static final Doubt SECOND_SEPARATOR =
+            new Doubt("^[=>]", "the sign after the first '=' would be part of the value");
 
     private static final List<Doubt> DOUBTS = List.of(
             new Doubt(
@@ -44,9 +53,10 @@ record SettingLine(int number, String key, String value) {
                             .collect(Collectors.joining("|", "[\\s,;](", ")\\s*(=|:\\s)")),
                     "a second setting would be part of the value, unless it has a line of its own"),
             new Doubt("^[" + QUOTES + "]|[" + QUOTES + "]$", "a quote would be part of the value"),
-            new Doubt("(^|\\s)(#|;|//)", COMMENT),
+            new Doubt("#|(^|\\s)(;|//)", "a comment would be part of the value, unless it has a line of its own"),
             new Doubt("[;,]$", "the last character would be part of the value"),
-            new Doubt("^[=>]", "the sign after the first '=' would be part of the value"),
+            SECOND_SEPARATOR,
+            VARIABLE,
             new Doubt("\\\\", "a single backslash would be dropped"));
 
     /** Thrown for a line that cannot be taken as it is. */
@@ -54,6 +64,20 @@ record SettingLine(int number, String key, String value) {
         Unclear(int number, String why) {
             super("line " + number + ": " + why);
         }
+    }
+
+    /** What is wrong with a value from the environment or from a secret's file, where nothing can be escaped. */
+    static Optional<String> mistakeInVerbatim(String key, String value) {
+        return firstAdvice(List.of(Setting.isSecret(key) ? SIGN_IN_A_SECRET : VARIABLE), key, value);
+    }
+
+    private static Optional<String> firstAdvice(List<Doubt> doubts, String key, String value) {
+        boolean isListOfSecrets = key.equals(Setting.IMGPROXY_KEY.key) || key.equals(Setting.IMGPROXY_SALT.key);
+        String text = isListOfSecrets ? value.replaceAll("\\s*,\\s*", "") : value;
+        return doubts.stream()
+                .filter(doubt -> doubt.applies().test(text))
+                .map(Doubt::advice)
+                .findFirst();
     }
 
     static List<SettingLine> allIn(String text) throws Unclear {
@@ -106,18 +130,12 @@ record SettingLine(int number, String key, String value) {
         String unescaped = ESCAPE.matcher(KEY_AND_SEPARATOR.matcher(line).replaceFirst(""))
                 .replaceAll("x")
                 .strip();
-        var doubts = new ArrayList<>(DOUBTS);
-        doubts.add(new Doubt(text -> Placeholders.areIn(key, text), Placeholders.ADVICE));
-        if (!Setting.isSecret(key)) {
-            doubts.add(UNLESS_SECRET);
-        }
-        for (Doubt doubt : doubts) {
-            if (doubt.applies().test(unescaped)) {
-                throw new Unclear(
-                        number,
-                        "in '%s', %s. If you mean that character, put a backslash before it"
-                                .formatted(key, doubt.advice()));
-            }
+        Optional<String> advice = firstAdvice(
+                Setting.isSecret(key) ? List.of(SIGN_IN_A_SECRET, SECOND_SEPARATOR) : DOUBTS, key, unescaped);
+        if (advice.isPresent()) {
+            throw new Unclear(
+                    number,
+                    "in '%s', %s. If you mean that character, put a backslash before it".formatted(key, advice.get()));
         }
         return new SettingLine(number, key, value);
     }

@@ -222,13 +222,32 @@ class NodeConfigTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"k3$fQ9x", "~k3%fQ9%x", "$k3!f{{Q"})
-    void aGeneratedSecretMayHoldSuchSigns(String secret) throws Exception {
-        assertThat(readAsIs(LEAST.replace("hush-token", secret))
+    @ValueSource(strings = {"k3$fQ9x", "~k3%fQ9%x", "$k3!f{{Q", "hush#token", "P@ssw0rd#$Pw!x9Q"})
+    void anyOtherSignInASecretMustBeEscaped(String secret) throws Exception {
+        assertThatThrownBy(() -> tokenOf(secret)).hasMessageContaining("only letters, digits and +/=_.-");
+        assertThat(tokenOf(secret.replaceAll("\\W", "\\\\$0"))).isEqualTo(secret);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0123abcdef", "//k3+fQ9x==", "__k3-f.Q__"})
+    void hexadecimalAndBase64AreSecretsAsTheyAre(String secret) throws Exception {
+        assertThat(tokenOf(secret)).isEqualTo(secret);
+    }
+
+    @Test
+    void imgproxysSecretsMayBeLists() throws Exception {
+        assertThat(read(LEAST + "imgproxy.key = 01, 02\nimgproxy.salt = 03,04")
                         .gateway()
-                        .credentials()
-                        .token())
-                .isEqualTo(secret);
+                        .imgproxy()
+                        .keys())
+                .hasSize(2);
+    }
+
+    private String tokenOf(String written) throws IOException, BadConfiguration {
+        return readAsIs(LEAST.replace("hush-token", written))
+                .gateway()
+                .credentials()
+                .token();
     }
 
     @ParameterizedTest
@@ -239,13 +258,6 @@ class NodeConfigTest {
         assertThatThrownBy(() -> readAsIs(LEAST.replaceFirst("auth.secret_key = .*", "auth.secret_key_file = key")))
                 .hasMessageContaining("part of the secret")
                 .hasMessageNotContaining("hush");
-    }
-
-    @Test
-    void aSecretMayHoldAHashSign() throws Exception {
-        NodeConfig config = readAsIs(LEAST.replace("hush-token", "hush#token"));
-
-        assertThat(config.gateway().credentials().token()).isEqualTo("hush#token");
     }
 
     @Test
