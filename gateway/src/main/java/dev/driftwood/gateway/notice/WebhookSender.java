@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.NoticeSecret;
+import dev.driftwood.gateway.http.HttpDates;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.notice.NoticeSender;
@@ -12,21 +13,32 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Notice;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.ResponseInfo;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Posts an invocation's record, signed as Standard Webhooks specifies. It follows no redirect, and reads nothing of the reply but its status. */
+/** Posts an invocation's record, signed as Standard Webhooks specifies. It follows no redirect, and the reply's status alone decides. */
 public final class WebhookSender implements NoticeSender, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    /** Only so that the connection can be used again. */
+    private static final Duration WAIT_FOR_BODY = Duration.ofMillis(100);
+
+    /** The JDK's client shows such a reply to no handler, and this message is all that tells of its status. */
+    private static final String NO_CONTENT_WITH_A_LENGTH = "unexpected content length header with 204 response";
 
     private final NoticeHosts hosts;
     private final Credentials owner;
@@ -43,21 +55,51 @@ public final class WebhookSender implements NoticeSender, AutoCloseable {
 
     @Override
     public void post(Notice notice, Entry record) throws IOException, InterruptedException {
-        var reply = client().sendAsync(signed(notice, record), BodyHandlers.discarding());
+        post(signed(notice, record));
+    }
+
+    void post(HttpRequest request) throws IOException, InterruptedException {
+        var head = new CompletableFuture<ResponseInfo>();
+        var reply = client().sendAsync(request, received -> {
+            head.complete(received);
+            return BodySubscribers.discarding();
+        });
+        var ended = new CountDownLatch(1);
+        var _ = reply.whenComplete((_, failure) -> {
+            if (failure != null) {
+                head.completeExceptionally(failure);
+            }
+            ended.countDown();
+        });
         try {
-            int status = reply.get(PATIENCE.toSeconds(), TimeUnit.SECONDS).statusCode();
-            if (status / 100 != 2) {
-                throw new IOException("The receiver answered " + status + ".");
+            ResponseInfo answer = head.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            var _ = ended.await(WAIT_FOR_BODY.toMillis(), TimeUnit.MILLISECONDS);
+            if (answer.statusCode() / 100 != 2) {
+                throw new Refused("The receiver answered " + answer.statusCode() + ".", retryAfter(answer.headers()));
             }
         } catch (ExecutionException e) {
-            // The cause's message may quote what the other side sent, which is not for whoever named the URL to read.
-            String kind = Objects.requireNonNullElse(e.getCause(), e).getClass().getSimpleName();
-            throw new IOException("The receiver could not be reached (" + kind + ").", e);
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            if (!NO_CONTENT_WITH_A_LENGTH.equals(cause.getMessage())) {
+                // The cause's message may quote what the other side sent, which is not for whoever named the URL to
+                // read.
+                throw new IOException(
+                        "The receiver could not be reached (" + cause.getClass().getSimpleName() + ").", e);
+            }
         } catch (TimeoutException e) {
             throw new IOException("The receiver did not answer within " + PATIENCE.toSeconds() + " s.", e);
         } finally {
             reply.cancel(true);
         }
+    }
+
+    /** A date counts from the reply's own, so that the two clocks need not agree. */
+    private Duration retryAfter(HttpHeaders headers) {
+        String asked = headers.firstValue("Retry-After").orElse("0");
+        if (asked.matches("\\d+(\\.\\d+)?")) {
+            return Duration.ofMillis((long) (Double.parseDouble(asked) * 1000));
+        }
+        Instant now = headers.firstValue("Date").flatMap(HttpDates::parse).orElseGet(clock::instant);
+        return HttpDates.parse(asked).map(date -> Duration.between(now, date)).orElse(Duration.ZERO);
     }
 
     private HttpRequest signed(Notice notice, Entry record) throws IOException {

@@ -14,11 +14,13 @@ final class NoticeBackoff {
 
     private NoticeBackoff() {}
 
-    static Notice afterFailure(Notice notice, String error, NoticeClock clock, long wallMillis) {
+    static Notice afterFailure(Notice notice, String error, Duration askedFor, NoticeClock clock, long wallMillis) {
         long failingFor = notice.getDueMillis() == NoticeClock.AT_ONCE
                 ? 0
                 : notice.getFailingForMillis() + clock.measuredSince(notice.getFailedMillis());
-        long pause = Math.clamp(failingFor / FAILING_TIME_OVER_PAUSE, SHORTEST.toMillis(), LONGEST.toMillis());
+        long pause = Math.max(
+                Math.clamp(failingFor / FAILING_TIME_OVER_PAUSE, SHORTEST.toMillis(), LONGEST.toMillis()),
+                Math.min(askedFor.toMillis(), GIVE_UP_AFTER.toMillis()));
         long now = clock.millis();
         Notice.Builder failed = notice.toBuilder()
                 .setAttempts(notice.getAttempts() + 1)

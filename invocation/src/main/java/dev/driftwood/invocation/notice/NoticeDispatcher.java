@@ -17,6 +17,7 @@ import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -187,7 +188,10 @@ final class NoticeDispatcher {
                     ? "The receiver had not answered when other notices needed the room."
                     : String.valueOf(sent.exceptionNow().getMessage());
             log.debug("The notice of {} was not taken: {}", notice.getInvocation(), error);
-            result.setAfter(NoticeBackoff.afterFailure(notice, error, clock, wallClock.millis()));
+            Duration askedFor = !sent.isCancelled() && sent.exceptionNow() instanceof NoticeSender.Refused refusal
+                    ? refusal.retryAfter()
+                    : Duration.ZERO;
+            result.setAfter(NoticeBackoff.afterFailure(notice, error, askedFor, clock, wallClock.millis()));
         }
         return result.build();
     }

@@ -48,6 +48,7 @@ class NoticeDispatcherTest {
     private Duration leadersError = Duration.ZERO;
     private String account = "";
     private boolean isDown;
+    private Duration retryAfter = Duration.ZERO;
     private boolean losesCommands;
 
     private final GroupCalls groups = new GroupCalls() {
@@ -114,6 +115,21 @@ class NoticeDispatcherTest {
         }
 
         assertThat(listed()).singleElement().matches(Notice::hasDueMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"120, 120", "7200, 7200", "999999999, 86400"})
+    void aReceiverGetsThePauseThatItAsksForUpToADay(long asked, long given) {
+        isDown = true;
+        retryAfter = Duration.ofSeconds(asked);
+        end(1, "http://app/hook");
+        runFor(Duration.ofSeconds(given - 10), Duration.ofSeconds(10));
+        assertThat(refusedAt).hasSize(1);
+        isDown = false;
+
+        runFor(Duration.ofSeconds(40), Duration.ofSeconds(10));
+
+        assertThat(taken).hasSize(1);
     }
 
     @Test
@@ -292,7 +308,7 @@ class NoticeDispatcherTest {
     private void receive(Notice notice, Entry record) throws IOException {
         if (isDown) {
             refusedAt.add(now);
-            throw new IOException("down");
+            throw new NoticeSender.Refused("down", retryAfter);
         }
         assertThat(record.getRequest().getArguments()).isEqualTo("{}");
         taken.add(notice.getInvocation());
