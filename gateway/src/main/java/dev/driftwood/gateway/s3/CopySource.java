@@ -24,10 +24,10 @@ final class CopySource {
 
     private CopySource() {}
 
+    /** S3 reads a plus sign as a space here, and clients write a key's own as {@code %2B}. */
     static ObjectName nameIn(Request request) throws RequestFailure {
-        return ObjectName.parse(
-                PercentEncoding.decode(request.header(HEADER).orElseThrow().split("\\?", 2)[0])
-                        .replaceFirst("^/", ""));
+        String path = request.header(HEADER).orElseThrow().split("\\?", 2)[0];
+        return ObjectName.parse(PercentEncoding.decode(path.replace('+', ' ')).replaceFirst("^/", ""));
     }
 
     static OptionalLong versionIn(Request request) throws RequestFailure {

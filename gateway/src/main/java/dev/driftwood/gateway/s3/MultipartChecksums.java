@@ -5,6 +5,7 @@ import dev.driftwood.gateway.auth.CrcConcatenation;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.Metadata;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -66,6 +67,12 @@ final class MultipartChecksums {
                 WANTED,
                 kind.algorithm() + " "
                         + creation.header(TYPE).orElse(kind == BodyDigest.CRC_64_NVME ? FULL_OBJECT : COMPOSITE));
+    }
+
+    /** The reply to an upload's creation repeats the algorithm and the type that it will use. */
+    static Response nameWanted(Response created, Metadata upload) {
+        String[] wanted = upload.user().getOrDefault(WANTED, "").split(" ", 2);
+        return wanted.length < 2 ? created : created.with(ALGORITHM, wanted[0]).with(TYPE, wanted[1]);
     }
 
     /** The object's metadata, with the checksum that the completion gives, or else the one that the upload was created for. */

@@ -75,9 +75,10 @@ final class MultipartUploads {
         Metadata metadata = ObjectHeaders.toMetadata(request).with(MultipartChecksums.noteOf(request));
         Deadline deadline = Api.deadline();
         Bucket bucket = storage.requireBucket(name.bucket(), deadline);
-        return XmlDocument.about("InitiateMultipartUploadResult", name)
+        Response created = XmlDocument.about("InitiateMultipartUploadResult", name)
                 .add("UploadId", staging.create(bucket, name, metadata, caller, deadline))
                 .toResponse();
+        return MultipartChecksums.nameWanted(created, metadata);
     }
 
     Response putPart(ObjectName name, Request request, Caller caller) throws IOException {

@@ -35,7 +35,11 @@ enum S3Operation {
     GET_BUCKET_REPLICATION("GET", Scope.BUCKET, Inputs.NONE, "replication"),
     GET_BUCKET_REQUEST_PAYMENT("GET", Scope.BUCKET, Inputs.NONE, "requestPayment"),
     GET_BUCKET_WEBSITE("GET", Scope.BUCKET, Inputs.NONE, "website"),
-    PUT_BUCKET_LIFECYCLE("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "lifecycle"),
+    PUT_BUCKET_LIFECYCLE(
+            "PUT",
+            Scope.BUCKET,
+            Inputs.NONE.withHeaders(LifecycleOperations.TRANSITION_MINIMUM).withBody(),
+            "lifecycle"),
     DELETE_BUCKET_LIFECYCLE("DELETE", Scope.BUCKET, Inputs.NONE, "lifecycle"),
     PUT_BUCKET_TAGGING("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "tagging"),
     GET_BUCKET_TAGGING("GET", Scope.BUCKET, Inputs.NONE, "tagging"),

@@ -56,6 +56,55 @@ class ObjectApiTest {
         Retrying.untilOk(Duration.ofMinutes(1), () -> holder.createBucket("box"));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "box/sign+s, sign s",
+        "/box/sign%2Bs, sign+s",
+        "%2Fbox%2Fsign%20s, sign s",
+        "box/sign+s?versionId=null, sign s",
+        "box/sign%3FversionId%3Dnull, sign?versionId=null"
+    })
+    void aCopysSourceIsDecodedAsS3DecodesIt(String header, String key) {
+        List.of("sign", "sign s", "sign+s", "sign?versionId=null")
+                .forEach(each -> holder.put("box/" + each, each).orThrow());
+        String upload =
+                holder.send("POST", "/box/decoded?uploads").text().replaceAll("(?s).*<UploadId>|</UploadId>.*", "");
+
+        for (String target : List.of("/box/decoded", "/box/decoded?partNumber=1&uploadId=" + upload)) {
+            assertThat(holder.send("PUT", target, "x-amz-copy-source", header)
+                            .orThrow()
+                            .text())
+                    .contains(holder.head("box/" + key)
+                            .header("ETag")
+                            .orElseThrow()
+                            .replace("\"", ""));
+        }
+        holder.send("DELETE", "/box/decoded?uploadId=" + upload).orThrow();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"crc32, CRC32, COMPOSITE", "CRC64NVME, CRC64NVME, FULL_OBJECT"})
+    void aNewUploadNamesItsChecksum(String asked, String algorithm, String type) {
+        Response created = holder.send("POST", "/box/summed?uploads", "x-amz-checksum-algorithm", asked);
+
+        assertThat(created.header("x-amz-checksum-algorithm")).contains(algorithm);
+        assertThat(created.header("x-amz-checksum-type")).contains(type);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"all_storage_classes_128K", "varies_by_storage_class"})
+    void terraformReadsBackTheHeaderOfItsLifecycleRules(String value) {
+        String name = "x-amz-transition-default-minimum-object-size";
+        var rules = BodyPublishers.ofString("""
+                <LifecycleConfiguration><Rule><Prefix>old/</Prefix><Status>Enabled</Status>
+                <Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>""");
+
+        assertThat(holder.send("PUT", "/box?lifecycle", rules, name, value).header(name))
+                .contains(value);
+        assertThat(stranger.send("GET", "/box?lifecycle").header(name)).contains(value);
+        holder.send("DELETE", "/box?lifecycle").orThrow();
+    }
+
     @Test
     void aPutMaySayThatItReplacesMetadataAsS3fsDoes() {
         holder.put("box/kept-mode", "bytes", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mode", "33188")
