@@ -115,7 +115,7 @@ public final class Gateway implements AutoCloseable {
                                 .endpoints(),
                         renditions.endpoints(),
                         new PresetEndpoints(renditions, node.functions().functions(), node.store()).endpoints(),
-                        new ImgproxyEndpoints(renditions, settings.imgproxy()).endpoints(),
+                        new ImgproxyEndpoints(renditions, settings.imgproxy(), node.store()).endpoints(),
                         renditions.endpoints(),
                         new BucketEndpoints(node.store()).endpoints(),
                         new FunctionEndpoints(node.functions().functions()).endpoints(),

@@ -7,13 +7,16 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.ObjectName;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Serves imgproxy's URLs as renditions of {@code thumbnail}. Their signature is all the authority that they need. */
-public record ImgproxyEndpoints(RenditionEndpoints renditions, ImgproxySettings settings) {
+public record ImgproxyEndpoints(RenditionEndpoints renditions, ImgproxySettings settings, ObjectStore store) {
     public List<Endpoint> endpoints() {
         return List.of(RenditionEndpoints.serving("imgproxy", ImgproxyUrl.PREFIX + "{path}", this::serve)
                 .openTo(Audience.ANYBODY));
@@ -32,12 +35,26 @@ public record ImgproxyEndpoints(RenditionEndpoints renditions, ImgproxySettings 
         var arguments = RenditionOptions.of(ImgproxyTranslation.of(options, url.source(), settings.watermark()));
         String disposition = disposition(options, source);
         renditions.awaitTurn();
+        requireCurrent(source, url.version());
         Response response = renditions.respond(
                 call.request(), Caller.stranger(settings.grantsFor(url.source())), "thumbnail", source, arguments);
+        // A write may have come in between.
+        requireCurrent(source, url.version());
         response.header("Content-Type")
                 .map(type -> PercentEncoding.encode(type.replace("image/", "").replace("jpeg", "jpg")))
                 .ifPresent(extension -> response.with("Content-Disposition", disposition + "." + extension));
         return response.with("Cache-Control", renditions.cacheControl(renditions.maxAge(), expires));
+    }
+
+    private void requireCurrent(ObjectName source, OptionalLong version) throws RequestFailure {
+        if (version.isPresent()
+                && store.versioning()
+                        .open(source, version.getAsLong(), Api.deadline())
+                        .filter(found -> found.place().isLatest())
+                        .isEmpty()) {
+            throw ErrorCode.NO_SUCH_VERSION.because(
+                    "That is not the current version of " + source + ", and no other has renditions.");
+        }
     }
 
     /** The header, up to the extension of the file's name. */

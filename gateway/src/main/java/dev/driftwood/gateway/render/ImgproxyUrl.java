@@ -14,6 +14,9 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A URL in imgproxy's form.
@@ -26,11 +29,13 @@ import java.util.Optional;
  *
  * @param options the format is the last of them
  * @param source {@code BUCKET/KEY}
+ * @param version the id that follows a question mark in an S3 source
  */
-public record ImgproxyUrl(List<String> options, String source) {
+public record ImgproxyUrl(List<String> options, String source, OptionalLong version) {
     public static final String PREFIX = "/v1/imgproxy/";
 
     private static final String PLAIN = "plain/";
+    private static final Pattern WITH_VERSION = Pattern.compile("(?s)(s3://.+)\\?(null|[1-9]\\d{0,17})");
 
     /** The bucket that a path claims to be about, whether or not it is signed. */
     public static Optional<String> bucketIn(String rawPath, ImgproxySettings settings) {
@@ -46,7 +51,26 @@ public record ImgproxyUrl(List<String> options, String source) {
             throw ErrorCode.ACCESS_DENIED.because("imgproxy's URLs work once imgproxy.key and imgproxy.salt are set.");
         }
         int end = endOfSignature(rawPath);
-        ByteString signed = ByteString.copyFrom(rawPath.substring(end), ISO_8859_1);
+        String signature = rawPath.substring(PREFIX.length(), end);
+        String path = rawPath.substring(end);
+        if (!signs(signature, path, settings) && !signs(signature, beforeProxies(path), settings)) {
+            throw ErrorCode.ACCESS_DENIED.because("The signature does not match. Check the key and the salt.");
+        }
+        return parse(rawPath, settings);
+    }
+
+    /** Proxies escape the colons of options, and merge the slashes after a plain source's scheme. imgproxy undoes both. */
+    private static String beforeProxies(String path) {
+        String[] parts = path.split("/" + PLAIN, 2);
+        String options = parts[0].replaceAll("%3[Aa]", ":");
+        return parts.length == 1
+                ? options
+                : options + "/" + PLAIN
+                        + parts[1].replaceFirst("^local:/(?!/)", "local:///").replaceFirst("^(\\w+):/(?!/)", "$1://");
+    }
+
+    private static boolean signs(String signature, String path, ImgproxySettings settings) {
+        ByteString signed = ByteString.copyFrom(path, ISO_8859_1);
         for (int i = 0; i < settings.keys().size(); i++) {
             byte[] whole = SignatureHashes.hmac(
                     "HmacSHA256",
@@ -55,11 +79,11 @@ public record ImgproxyUrl(List<String> options, String source) {
             String expected = Base64.getUrlEncoder()
                     .withoutPadding()
                     .encodeToString(Arrays.copyOf(whole, settings.signatureBytes()));
-            if (SignatureHashes.matches(rawPath.substring(PREFIX.length(), end), expected)) {
-                return parse(rawPath, settings);
+            if (SignatureHashes.matches(signature, expected)) {
+                return true;
             }
         }
-        throw ErrorCode.ACCESS_DENIED.because("The signature does not match. Check the key and the salt.");
+        return false;
     }
 
     private static int endOfSignature(String rawPath) throws RequestFailure {
@@ -73,8 +97,9 @@ public record ImgproxyUrl(List<String> options, String source) {
 
     private static ImgproxyUrl parse(String rawPath, ImgproxySettings settings) throws RequestFailure {
         var options = new ArrayList<String>();
-        List<String> segments =
-                List.of(rawPath.substring(endOfSignature(rawPath) + 1).split("/", -1));
+        List<String> segments = List.of(beforeProxies(rawPath.substring(endOfSignature(rawPath)))
+                .substring(1)
+                .split("/", -1));
         for (String segment :
                 segments.stream().takeWhile(segment -> segment.contains(":")).toList()) {
             options.add(PercentEncoding.decode(segment));
@@ -91,7 +116,12 @@ public record ImgproxyUrl(List<String> options, String source) {
         }
         String url =
                 isPlain ? PercentEncoding.decode(sourceAndFormat[0]) : fromBase64(sourceAndFormat[0].replace("/", ""));
-        return new ImgproxyUrl(options, objectAt(url, settings));
+        Matcher versioned = WITH_VERSION.matcher(url);
+        if (!versioned.matches()) {
+            return new ImgproxyUrl(options, objectAt(url, settings), OptionalLong.empty());
+        }
+        long id = versioned.group(2).equals("null") ? 0 : Long.parseLong(versioned.group(2));
+        return new ImgproxyUrl(options, objectAt(versioned.group(1), settings), OptionalLong.of(id));
     }
 
     static String fromBase64(String encoded) throws RequestFailure {
