@@ -282,6 +282,11 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3066](3066-a-deleted-object-stops-a-salvage.md) | A deleted object stopped a salvage |
 | [3090](3090-an-old-libheif-drops-an-alpha-of-another-size.md) | A HEIC's alpha of another size seemed wrong (no bug) |
 | [3091](3091-written-secrets-are-told-by-likelihood.md) | A variable beside digits or odd signs became the secret |
+| [3300](3300-a-mistyped-job-wrote-one-object.md) | A mistyped job wrote one object |
+| [3301](3301-one-rule-for-secrets.md) | An unexpanded variable could still be a secret |
+| [3302](3302-taken-notices-were-repeated.md) | Notices that were taken were repeated |
+| [3303](3303-a-plus-in-a-copys-source.md) | A plus sign in a copy's source named another key |
+| [3304](3304-headers-and-urls-that-tools-send.md) | Headers and URLs that tools send were refused |
 | [3092](3092-the-first-whole-frames-of-intra-refresh.md) | The first whole frames of intra refresh were wrong or refused |
 | [3093](3093-bigints-differed-from-nodes.md) | BigInts differed from Node's |
 | [3094](3094-the-ends-of-mpeg-streams.md) | The ends of MPEG streams were mistimed |

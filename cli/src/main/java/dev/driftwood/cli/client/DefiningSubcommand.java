@@ -3,12 +3,14 @@ package dev.driftwood.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.driftwood.tooling.Json;
+import java.math.BigDecimal;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,17 +36,21 @@ abstract class DefiningSubcommand extends NamedSubcommand {
     @Option(
             names = "--suffix",
             paramLabel = "SUFFIX",
-            split = ",",
+            split = "(?<=.),",
+            splitSynopsisLabel = ",",
             description = "Only keys that end so, in upper or lower case.")
     List<String> suffixes = new ArrayList<>();
 
     @Option(names = "--rate", paramLabel = "N", description = "Begin at most so many invocations a second.")
     @Nullable
-    Double rate;
+    BigDecimal rate;
 
     @Option(names = "--notify", paramLabel = "URL", description = "Post the record of each invocation there.")
     @Nullable
     String receiver;
+
+    @Mixin
+    AsWrittenOption asWritten;
 
     JsonNode put(Map<String, ?> more) {
         var fields = new LinkedHashMap<String, @Nullable Object>(more);
@@ -53,6 +59,7 @@ abstract class DefiningSubcommand extends NamedSubcommand {
         fields.put("suffixes", suffixes);
         fields.put("rate", rate);
         fields.put("notify", receiver);
+        fields.put("as_written", asWritten.isSet);
         // They go as they were typed, so that no number is rounded. The cluster checks them.
         fields.put("arguments", new RawValue(arguments));
         return connection.ask("PUT", path(), BodyPublishers.ofString(Json.compact(fields)));

@@ -9,6 +9,7 @@ import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.Console;
+import java.math.BigDecimal;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -71,6 +73,9 @@ public final class JobCommand {
             System.err.print(isTerminal ? "\033[K" : "");
             long failed = job.path("failed").asLong();
             output.print(job, name + " is done: " + job.path("succeeded") + " succeeded, " + failed + " failed");
+            if (failed == 0 && job.path("succeeded").asLong() == 0) {
+                System.err.println("No object matched. Check the job's prefix and suffixes.");
+            }
             if (failed > 0) {
                 throw new CommandException("some objects failed. See which with: ./driftwood job failures " + name);
             }
@@ -132,7 +137,7 @@ public final class JobCommand {
     static final class Change extends NamedSubcommand {
         @Option(names = "--rate", paramLabel = "N", description = "Invocations a second, or 0 for no limit.")
         @Nullable
-        Double rate;
+        BigDecimal rate;
 
         @Option(names = "--function", paramLabel = "FUNCTION", description = "Another function.")
         @Nullable
@@ -153,10 +158,14 @@ public final class JobCommand {
         @Nullable
         String receiver;
 
+        @Mixin
+        AsWrittenOption asWritten;
+
         @Override
         public void run() {
             var fields = new LinkedHashMap<String, @Nullable Object>();
-            Optional.ofNullable(rate).ifPresent(given -> fields.put("rate", given == 0 ? null : given));
+            fields.put("as_written", asWritten.isSet);
+            Optional.ofNullable(rate).ifPresent(given -> fields.put("rate", given.signum() == 0 ? null : given));
             Optional.ofNullable(receiver).ifPresent(given -> fields.put("notify", given.isEmpty() ? null : given));
             Optional.ofNullable(function).ifPresent(given -> fields.put("function", given));
             Optional.ofNullable(arguments).ifPresent(given -> fields.put("arguments", new RawValue(given)));

@@ -62,16 +62,21 @@ public final class PresetCommand {
         @Option(names = "--read", paramLabel = "PREFIX", description = "What else the function may read. Repeatable.")
         List<String> read = new ArrayList<>();
 
+        @Mixin
+        AsWrittenOption asWritten;
+
         @Override
         public void run() {
-            String body = "{\"prefix\": %s, \"function\": %s, \"arguments\": %s, \"read\": %s, \"public\": %s%s}"
-                    .formatted(
-                            Json.compact(prefix),
-                            Json.compact(function),
-                            arguments,
-                            Json.compact(read),
-                            isPublic,
-                            maxAgeSeconds == null ? "" : ", \"max_age_seconds\": " + maxAgeSeconds);
+            String body =
+                    "{\"prefix\": %s, \"function\": %s, \"arguments\": %s, \"read\": %s, \"public\": %s, \"as_written\": %s%s}"
+                            .formatted(
+                                    Json.compact(prefix),
+                                    Json.compact(function),
+                                    arguments,
+                                    Json.compact(read),
+                                    isPublic,
+                                    asWritten.isSet,
+                                    maxAgeSeconds == null ? "" : ", \"max_age_seconds\": " + maxAgeSeconds);
             JsonNode preset = connection.ask("PUT", path(), BodyPublishers.ofString(body));
             output.print(
                     preset,

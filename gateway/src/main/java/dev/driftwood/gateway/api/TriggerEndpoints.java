@@ -154,8 +154,10 @@ public final class TriggerEndpoints {
     }
 
     private Response change(Endpoint.Call call) throws IOException {
-        TriggerRequest wanted = TriggerRequest.parseChange(call.request().readBody(TriggerRequest.MAX_BODY_BYTES));
-        TriggerDefinition job = access.controlled(call).definition();
+        byte[] body = call.request().readBody(TriggerRequest.MAX_BODY_BYTES);
+        Trigger stored = access.controlled(call);
+        TriggerRequest wanted = TriggerRequest.parseChange(body, stored.filter());
+        TriggerDefinition job = stored.definition();
         // The job runs with its maker's rights, and only the caller's have been checked.
         if (!wanted.function().orElse(job.getFunction()).equals(job.getFunction())
                 && !job.getAccessKey().equals(call.caller().account())) {

@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.api;
 
+import static dev.driftwood.gateway.api.TypingMistakes.AS_WRITTEN;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -23,9 +25,10 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
     static final int MAX_BODY_BYTES = 8 << 10;
 
     static final List<String> OF_A_TRIGGER =
-            List.of("prefix", "function", "arguments", "on", "suffixes", "existing", "rate", "notify");
-    static final List<String> OF_A_JOB = List.of("prefix", "function", "arguments", "on", "suffixes", "rate", "notify");
-    private static final List<String> OF_A_CHANGE = List.of("function", "arguments", "rate", "notify");
+            List.of("prefix", "function", "arguments", "on", "suffixes", "existing", "rate", "notify", AS_WRITTEN);
+    static final List<String> OF_A_JOB =
+            List.of("prefix", "function", "arguments", "on", "suffixes", "rate", "notify", AS_WRITTEN);
+    private static final List<String> OF_A_CHANGE = List.of("function", "arguments", "rate", "notify", AS_WRITTEN);
 
     /** A walk has a copy of the suffixes, and the whole must fit a slot of the catalog. */
     private static final int MAX_LIST_BYTES = 1024;
@@ -43,18 +46,36 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
         if (changes.isEmpty()) {
             throw invalid("'on' needs \"write\", \"delete\" or both.");
         }
+        if (!root.path(AS_WRITTEN).booleanValue()) {
+            TypingMistakes.refuseInPrefix("prefix", text(root, "prefix"));
+        }
         EventFilter filter = EventFilter.newBuilder()
                 .setPrefix(checkPrefix(text(root, "prefix")))
                 .addAllSuffixes(texts(root, "suffixes", SUFFIX, "1 to 32 characters without a star, such as \".jpg\""))
                 .setSkipsWrites(!changes.contains("write"))
                 .setTakesDeletes(changes.contains("delete"))
                 .build();
-        return new TriggerRequest(filter, root);
+        return new TriggerRequest(filter, root).withoutMistakes();
     }
 
     /** For a request that changes a job, and leaves out what is to stay. */
-    static TriggerRequest parseChange(byte[] body) throws RequestFailure {
-        return new TriggerRequest(EventFilter.getDefaultInstance(), checked(body, OF_A_CHANGE));
+    static TriggerRequest parseChange(byte[] body, EventFilter ofTheJob) throws RequestFailure {
+        JsonNode root = checked(body, OF_A_CHANGE);
+        if (root.size() == (root.has(AS_WRITTEN) ? 1 : 0)) {
+            throw invalid("Nothing would change. Give 'function', 'arguments', 'rate' or 'notify'.");
+        }
+        return new TriggerRequest(ofTheJob, root).withoutMistakes();
+    }
+
+    private TriggerRequest withoutMistakes() throws RequestFailure {
+        if (!fields.path(AS_WRITTEN).booleanValue()) {
+            for (JsonNode suffix : fields.path("suffixes")) {
+                TypingMistakes.refuseInSuffix(suffix.textValue());
+            }
+            TypingMistakes.refuseInArguments(fields.path("arguments"), bucket());
+            TypingMistakes.refusePlaceholders("notify", fields.path("notify"));
+        }
+        return this;
     }
 
     private static JsonNode checked(byte[] body, List<String> allowed) throws RequestFailure {
@@ -71,6 +92,7 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
         require(root, "arguments", JsonNode::isObject, "a JSON object");
         require(root, "notify", url -> url.isNull() || url.isTextual(), "a URL, or null");
         require(root, "existing", JsonNode::isBoolean, "true or false");
+        require(root, AS_WRITTEN, JsonNode::isBoolean, "true or false");
         require(
                 root,
                 "rate",
@@ -151,9 +173,6 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
     /** A bucket's name alone stands for that bucket, and not for others whose names begin with it. */
     private static String checkPrefix(String text) throws RequestFailure {
         String prefix = text.contains("/") ? text : text + "/";
-        if (prefix.endsWith("*")) {
-            throw invalid("'prefix' is a prefix already: write it without its star.");
-        }
         try {
             ObjectName.parse(prefix.indexOf('/') == prefix.length() - 1 ? prefix + "key" : prefix);
             return prefix;

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.driftwood.gateway.api.Json;
+import dev.driftwood.gateway.api.TypingMistakes;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -26,13 +27,22 @@ import java.util.stream.Stream;
 record Preset(String name, StoredPreset stored) {
     /** The name is passed over, so that a description can be put again. */
     private static final Map<String, JsonNodeType> FIELDS = Map.of(
-            "name", JsonNodeType.STRING,
-            "prefix", JsonNodeType.STRING,
-            "function", JsonNodeType.STRING,
-            "arguments", JsonNodeType.OBJECT,
-            "read", JsonNodeType.ARRAY,
-            "max_age_seconds", JsonNodeType.NUMBER,
-            "public", JsonNodeType.BOOLEAN);
+            "name",
+            JsonNodeType.STRING,
+            "prefix",
+            JsonNodeType.STRING,
+            "function",
+            JsonNodeType.STRING,
+            "arguments",
+            JsonNodeType.OBJECT,
+            "read",
+            JsonNodeType.ARRAY,
+            "max_age_seconds",
+            JsonNodeType.NUMBER,
+            "public",
+            JsonNodeType.BOOLEAN,
+            TypingMistakes.AS_WRITTEN,
+            JsonNodeType.BOOLEAN);
 
     static Preset parse(String name, byte[] json) throws RequestFailure {
         if (!name.matches("[A-Za-z0-9][\\w.-]{0,127}")) {
@@ -41,6 +51,13 @@ record Preset(String name, StoredPreset stored) {
         }
         JsonNode body = Json.exactTree(json);
         checkFields(body);
+        if (!body.path(TypingMistakes.AS_WRITTEN).booleanValue()) {
+            TypingMistakes.refuseInPrefix("prefix", body.path("prefix").asText());
+            for (JsonNode prefix : body.path("read")) {
+                TypingMistakes.refuseInPrefix("read", prefix.asText());
+            }
+            TypingMistakes.refusePlaceholders("arguments", body.path("arguments"));
+        }
         List<String> readable = readable(body);
         var stored = StoredPreset.newBuilder()
                 .setPrefix(readable.getFirst())

@@ -92,9 +92,11 @@ public record PresetEndpoints(RenditionEndpoints renditions, Functions functions
 
     private Response put(Endpoint.Call call) throws IOException {
         Preset preset = Preset.parse(call.variable(), call.request().readBody(MAX_BODY_BYTES));
-        String bucket = preset.stored().getPrefix().split("/", 2)[0];
-        if (!store.bucketExists(bucket, Api.deadline())) {
-            throw ErrorCode.INVALID_ARGUMENT.because("No bucket is named '" + bucket + "'; make it first.");
+        for (String prefix : preset.grants().read()) {
+            String bucket = prefix.split("/", 2)[0];
+            if (!store.bucketExists(bucket, Api.deadline())) {
+                throw ErrorCode.INVALID_ARGUMENT.because("No bucket is named '" + bucket + "'; make it first.");
+            }
         }
         String function = preset.stored().getFunction();
         if (functions.resolve(function).isEmpty()) {

@@ -461,7 +461,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, description: "Any of `function`, `arguments`, `rate` and `notify`"}
+            schema: {type: object, description: "Any of `function`, `arguments`, `rate` and `notify`, and optionally `as_written`"}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -1273,6 +1273,7 @@ components:
         read: {type: array, items: {type: string}, description: Further prefixes that the function may read}
         max_age_seconds: {type: integer, minimum: 0}
         public: {type: boolean, default: false}
+        as_written: {type: boolean, description: "Accepts what looks mistyped, such as one output for all objects"}
 
     Problem:
       type: object
@@ -1361,6 +1362,7 @@ components:
         arguments: {type: object, description: "In its strings, {object}, {key}, {version} and {event} are filled in"}
         rate: {type: [number, "null"], minimum: 0.01, description: The most invocations to begin in a second}
         notify: {type: [string, "null"], description: A URL to which the record of each invocation is posted}
+        as_written: {type: boolean, description: "Accepts what looks mistyped, such as one output for all objects"}
     Job:
       type: object
       additionalProperties: false

@@ -160,6 +160,31 @@ class PictureUrlsTest {
     }
 
     @Test
+    void anImgproxyUrlOutlivesAProxyThatEscapesColonsOrMergesSlashes() {
+        String url = imgproxyUrl("options: {width: 30}, url: {value: 's3://site/open/cat.png', displayAs: 'plain'}");
+        for (String passedOn : List.of(url.replace("w:30", "w%3A30"), url.replace("//", "/"))) {
+            assertThat(visit(passedOn)).startsWith("HTTP/1.1 200");
+            assertThat(got()).isEqualTo("PNG 30x20");
+        }
+    }
+
+    @Test
+    void anImgproxyUrlThatNamesAVersionNeverShowsAnother() {
+        owner.createBucket("kept").orThrow();
+        send("PUT", "/kept?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+                .orThrow();
+        String id = owner.put("kept/cat.png", bench.read("in.png"))
+                .header("x-amz-version-id")
+                .orElseThrow();
+        String url = imgproxyUrl("url: 's3://kept/cat.png?" + id + "'");
+        assertThat(visit(url)).startsWith("HTTP/1.1 200");
+
+        owner.put("kept/cat.png", bench.read("logo.png")).orThrow();
+
+        assertThat(visit(url)).startsWith("HTTP/1.1 404");
+    }
+
+    @Test
     void anImgproxyUrlCannotBeChanged() {
         String url = imgproxyUrl("options: {width: 30}, url: {value: 's3://site/open/cat.png', displayAs: 'plain'}");
         assertThat(List.of(url.replace("w:30", "w:31"), url.replace("open/cat", "secret"), url + "@jpg"))
@@ -260,8 +285,12 @@ class PictureUrlsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             a prefix        | []
-            BUCKET/START    | {'prefix': '*', 'function': 'thumbnail'}
+            without a star  | {'prefix': '*', 'function': 'thumbnail'}
+            BUCKET/START    | {'prefix': '*', 'as_written': true, 'function': 'thumbnail'}
             No bucket       | {'prefix': 'absent/', 'function': 'thumbnail'}
+            No bucket       | {'prefix': 'site/', 'function': 'thumbnail', 'read': ['absent/']}
+            not filled in   | {'prefix': 'site/', 'function': 'thumbnail', 'arguments': {'watermark': {'source': 'site/{key}'}}}
+            has a space     | {'prefix': 'site/open/ ', 'function': 'thumbnail'}
             No function     | {'prefix': 'site/', 'function': 'absent'}
             max_age         | {'prefix': 'site/', 'function': 'thumbnail', 'max_age': 1}
             max_age_seconds | {'prefix': 'site/', 'function': 'thumbnail', 'max_age_seconds': -1}

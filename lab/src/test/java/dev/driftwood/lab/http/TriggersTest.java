@@ -168,7 +168,9 @@ class TriggersTest {
         Parallel.forEach(List.of(List.of("ping", "pong"), List.of("pong", "ping")), pair -> {
             Map<String, Object> arguments = Map.of(
                     "source", "{object}", "offset", 0, "length", 1, "output", "inbox/" + pair.getLast() + "/ball");
-            put(owner, pair.getFirst(), body("inbox/" + pair.getFirst() + "/", "sample", arguments), 200);
+            String body = body("inbox/" + pair.getFirst() + "/", "sample", arguments);
+            put(owner, pair.getFirst(), body, 400);
+            put(owner, pair.getFirst(), body.replaceFirst("}$", ", \"as_written\": true}"), 200);
         });
         owner.put("inbox/ping/ball", "x").orThrow();
 
