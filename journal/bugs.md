@@ -321,6 +321,9 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3342](3342-a-failure-dropped-its-output.md) | A failure dropped what it had printed |
 | [3343](3343-drained-nodes-blocked-an-upgrade.md) | Drained nodes blocked the end of an upgrade |
 | [3344](3344-the-guide-for-moving-in-failed.md) | The guide for moving in failed |
+| [3280](3280-variants-differed-in-time.md) | The variants of a stream differed in time |
+| [3281](3281-copied-segments-did-not-play-alone.md) | Copied segments did not play alone, or not as their source |
+| [3282](3282-bandwidth-was-guessed.md) | `BANDWIDTH` was guessed |
 
 ## Saved data: consensus, old disks and full disks
 

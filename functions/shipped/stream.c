@@ -6,6 +6,8 @@
 #include "clip/broadcast.h"
 #include "io/arguments.h"
 #include "io/output.h"
+#include "video/bit_rates.h"
+#include "video/copying.h"
 #include "video/movie.h"
 #include "video/playlists.h"
 #include "video/storyboard.h"
@@ -14,28 +16,32 @@ enum { USUAL_TILE_SIDE = 160, MAX_TILE_SIDE = 480, TILE_QUALITY = 75, ABSENT = -
 
 typedef struct {
   int max_side, variant;
+  bool is_aligned;
   int64_t version;
   clip *clip;
   segments keyframes;
 } request;
 
 static segments segments_of_variant(request asked) {
-  if (asked.variant != COPIED_VARIANT) return segments_to_encode(asked.keyframes);
+  if (asked.variant != COPIED_VARIANT && !asked.is_aligned) return segments_to_encode(asked.keyframes);
   segments copied = segments_to_copy(clip_timeline(asked.clip), asked.keyframes);
-  if (copied.count == 0) dw_fail("bad_arguments", "the argument \"variant\" cannot be 0, since this video must be encoded again");
+  if (copied.count == 0) dw_fail("bad_arguments", "the argument \"variant\" cannot be 0, nor \"aligned\" 1, since this video must be encoded again");
   return copied;
 }
 
 static buffer make_playlist(request asked) {
   return asked.variant == ABSENT ? list_variants(clip_timeline(asked.clip), asked.keyframes, asked.max_side, asked.version)
-                                 : list_segments(segments_of_variant(asked), asked.variant, asked.version);
+                                 : list_segments(segments_of_variant(asked), (variant_link){asked.variant, asked.is_aligned, asked.version});
 }
 
 static buffer make_segment(request asked) {
   segments parts = segments_of_variant(asked);
-  const cut *cuts = parts.cuts + dw_arg_integer("segment", 0, parts.count - 1);
-  return asked.variant == COPIED_VARIANT ? copy_segment(asked.clip, cuts)
-                                         : encode_segment(asked.clip, cuts, dw_arg_integer("variant", 1, MAX_MOVIE_SIDE));
+  int number = dw_arg_integer("segment", 0, parts.count - 1);
+  if (asked.variant == COPIED_VARIANT) return copy_segment(asked.clip, parts, number);
+  container *file = clip_timeline(asked.clip)->file;
+  int max_side = dw_arg_integer("variant", 1, MAX_MOVIE_SIDE);
+  frame_size size = clip_planes_size(file, read_frame_shape(file), max_side);
+  return encode_segment(asked.clip, parts, number, max_side, bit_rates_of_encoding(size.width, size.height).peak);
 }
 
 static storyboard_layout lay_out(request asked) {
@@ -73,12 +79,13 @@ static const format *choose_format(void) {
 }
 
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "format", "max_side", "variant", "segment", "sheet", "version", "live_state_kib");
+  DW_ALLOW_ARGS("source", "output", "format", "max_side", "variant", "aligned", "segment", "sheet", "version", "live_state_kib");
   const char *source = key_argument("source");
   check_output();
   const format *format = choose_format();
   request asked = {.max_side = dw_arg_integer_or("max_side", 1, MAX_MOVIE_SIDE, 0),
-                   .variant = dw_arg_integer_or("variant", 0, MAX_MOVIE_SIDE, ABSENT)};
+                   .variant = dw_arg_integer_or("variant", 0, MAX_MOVIE_SIDE, ABSENT),
+                   .is_aligned = dw_arg_integer_or("aligned", 0, 1, 0)};
   int64_t linked_version = dw_arg_integer_or("version", 1, INT64_C(1) << 53, ABSENT);
   dw_live_state live = dw_live_state_fill();
 

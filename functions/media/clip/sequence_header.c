@@ -96,7 +96,20 @@ static void skip_numbering_of_frames(bits *self) {
 // A decoder lets the container crop further, within the last macroblock.
 static bool is_slightly_less(int declared, int64_t coded) { return declared <= coded && (declared + 15) / 16 == (coded + 15) / 16; }
 
-bool read_h264_shape(const AVPacket *bytes, frame_shape *shape) {
+static colour_description take_colours(bits *self, bool describes_display) {
+  colour_description colours = {AVCOL_PRI_UNSPECIFIED, AVCOL_TRC_UNSPECIFIED, AVCOL_SPC_UNSPECIFIED, false};
+  if (!describes_display) return colours;
+  if (take(self, 1)) take(self, 1);  // Overscan.
+  if (!take(self, 1)) return colours;
+  colours.is_full_range = take(self, 4) & 1;
+  if (!take(self, 1)) return colours;
+  colours.primaries = take(self, 8);
+  colours.transfer = take(self, 8);
+  colours.matrix = take(self, 8);
+  return colours;
+}
+
+bool read_h264_display(const AVPacket *bytes, frame_shape *shape, colour_description *colours) {
   enum { LEFT, RIGHT, TOP, BOTTOM, SIDES };
   const uint8_t *unit = find_h264_sequence(bytes);
   if (unit == NULL) return false;
@@ -116,8 +129,11 @@ bool read_h264_shape(const AVPacket *bytes, frame_shape *shape) {
   }
   bool describes_display = take(&header, 1);
   if (describes_display && take(&header, 1)) shape->pixel = take_pixel(&header, 8);
+  *colours = take_colours(&header, describes_display);
   return true;
 }
+
+bool read_h264_shape(const AVPacket *bytes, frame_shape *shape) { return read_h264_display(bytes, shape, &(colour_description){0}); }
 
 static bool is_mpeg2_sequence(const uint8_t *unit) { return unit[0] == 0xB3; }
 static bool is_mpeg2_extension(const uint8_t *unit) { return unit[0] == 0xB5; }

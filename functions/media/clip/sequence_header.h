@@ -6,6 +6,14 @@
 
 bool read_h264_shape(const AVPacket *bytes, frame_shape *shape);
 
+// In the codes of H.273, which are FFmpeg's too.
+typedef struct {
+  int primaries, transfer, matrix;
+  bool is_full_range;
+} colour_description;
+
+bool read_h264_display(const AVPacket *bytes, frame_shape *shape, colour_description *colours);
+
 // Also for MPEG-1.
 bool read_mpeg2_shape(const AVPacket *bytes, frame_shape *shape);
 

@@ -46,11 +46,12 @@ bool lacks_sound_decoder(const timeline *video) {
   return track != NULL && find_sound_decoder(track->codecpar->codec_id) == NULL;
 }
 
-bool segments_have_sound(const timeline *video) {
+int channels_of_segments(const timeline *video) {
   sound *source = lacks_sound_decoder(video) ? NULL : open_sound(video);
-  if (source == NULL) return false;
+  if (source == NULL) return 0;
+  int channels = sound_channels(source);
   sound_close(source);
-  return true;
+  return channels;
 }
 
 static int64_t next_packet_start(int64_t frame) { return (frame + PACKET_FRAMES - 1) / PACKET_FRAMES * PACKET_FRAMES; }
@@ -98,7 +99,7 @@ static coded_track encode(const timeline *video, int64_t start, int64_t end, boo
 coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
   coded_track track = encode(video, start, end, false);
   if (track.codec == NULL) return track;
-  AVPacket *last = ((AVPacket **)track.packets.bytes)[track_count(&track) - 1];
+  AVPacket *last = track_packets(&track)[track_count(&track) - 1];
   last->duration = av_rescale(end - start, track.units_per_second, TICKS_PER_SECOND) - last->pts;
   return track;
 }

@@ -13,6 +13,6 @@ coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end);
 
 // A stream leaves out sound that it has no decoder for, and its playlist says so. A file of its own fails.
 bool lacks_sound_decoder(const timeline *video);
-bool segments_have_sound(const timeline *video);
+int channels_of_segments(const timeline *video);
 
 enum { AAC_BITS_PER_CHANNEL_SECOND = 64000 };

@@ -6,9 +6,9 @@
 #include "io/ffmpeg.h"
 
 // A finer quantizer than the first would spend bits that nobody sees. Journal 1962 has the measurements for these settings.
-enum { FINEST_QUANTIZER = 23, COARSEST_QUANTIZER = 44 };
+enum { FINEST_QUANTIZER = 23, COARSEST_QUANTIZER = 44, QUANTIZER_STEP = 7 };
 
-// It is longer than any segment of a stream, which needs no keyframe but its first.
+// It is longer than a usual segment of a stream, which needs no keyframe but its first.
 enum { SECONDS_BETWEEN_KEYFRAMES = 4 };
 
 struct h264_encoder {
@@ -39,7 +39,7 @@ static void describe_layer(SSpatialLayerConfig *layer, const SEncParamExt *setti
   layer->uiColorMatrix = CM_BT709;
 }
 
-h264_encoder *h264_new(int width, int height, double frames_per_second) {
+h264_encoder *h264_new(int width, int height, double frames_per_second, int coarseness) {
   if (IS_LEFT_OUT(h264)) dw_fail("bad_arguments", "this build leaves out H.264, which that format needs");
   h264_encoder *self = dw_alloc(sizeof *self);
   check(WelsCreateSVCEncoder(&self->encoder));
@@ -50,8 +50,8 @@ h264_encoder *h264_new(int width, int height, double frames_per_second) {
   settings.fMaxFrameRate = fmax(1, frames_per_second);
   settings.iTargetBitrate = h264_bits_per_second(width, height);
   settings.iRCMode = RC_BITRATE_MODE;
-  settings.iMinQp = FINEST_QUANTIZER;
-  settings.iMaxQp = COARSEST_QUANTIZER;
+  settings.iMinQp = FINEST_QUANTIZER + coarseness * QUANTIZER_STEP;
+  settings.iMaxQp = FFMAX(COARSEST_QUANTIZER, settings.iMinQp);
   settings.uiIntraPeriod = ceil(SECONDS_BETWEEN_KEYFRAMES * fmax(1, frames_per_second));
   settings.eSpsPpsIdStrategy = CONSTANT_ID;
   settings.iEntropyCodingModeFlag = 1;
@@ -79,7 +79,7 @@ static void keep_parameter_sets(AVCodecParameters *codec, const uint8_t *bytes, 
   memcpy(codec->extradata, bytes, count);
 }
 
-void h264_add(h264_encoder *self, const picture planes[RGB], int64_t time, int64_t duration) {
+int h264_add(h264_encoder *self, const picture planes[RGB], int64_t time, int64_t duration) {
   SSourcePicture frame = {.iColorFormat = videoFormatI420, .iPicWidth = planes->width, .iPicHeight = planes->height,
                           .uiTimeStamp = time / TICKS_PER_MS};
   for (int c = 0; c < RGB; c++) frame.pData[c] = planes[c].pixels, frame.iStride[c] = planes[c].width;
@@ -98,6 +98,7 @@ void h264_add(h264_encoder *self, const picture planes[RGB], int64_t time, int64
   packet->duration = duration;
   packet->flags = coded.eFrameType == videoFrameTypeIDR ? AV_PKT_FLAG_KEY : 0;
   track_add(&self->track, packet);
+  return packet->size;
 }
 
 coded_track h264_finish(h264_encoder *self) {

@@ -4,7 +4,8 @@
 #include "clip/clip.h"
 #include "video/segments.h"
 
-enum { MAX_MOVIE_SIDE = 1920 };
+// One core does not encode a larger size than the usual one much faster than it is played (journal 1964).
+enum { MAX_MOVIE_SIDE = 1920, USUAL_MAX_SIDE = 1280 };
 
 typedef struct {
   buffer encoded;
@@ -15,6 +16,8 @@ typedef struct {
 // An MP4 file. The arguments are those of clip_choose_excerpt.
 movie movie_of_excerpt(clip *source, sampling part, bool from_keyframe, int max_side);
 
-// A segment of a stream, in MPEG-TS, from its own cut to the next one. Both have a keyframe if it is copied.
-buffer encode_segment(clip *source, const cut cuts[2], int max_side);
-buffer copy_segment(clip *source, const cut cuts[2]);
+// A segment of a stream, in MPEG-TS. Video that would exceed the peak is encoded again, more coarsely.
+buffer encode_segment(clip *source, segments parts, int number, int max_side, int64_t peak_bit_rate);
+
+// The parts are those of segments_to_copy.
+buffer copy_segment(clip *source, segments parts, int number);

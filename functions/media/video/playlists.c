@@ -3,72 +3,98 @@
 #include "clip/clip.h"
 #include "io/text.h"
 #include "video/aac.h"
-#include "video/h264.h"
+#include "video/bit_rates.h"
+#include "video/copying.h"
 #include "video/movie.h"
-
-// One core does not encode a larger size much faster than it is played (journal 1964).
-enum { USUAL_MAX_SIDE = 1280 };
 
 static const int LADDER[] = {MAX_MOVIE_SIDE, USUAL_MAX_SIDE, 854, 480};
 
-// For the headers of a transport stream, and for an encoder that overshoots.
-static const double HEADROOM = 1.15;
-
-static int64_t peak_bits_per_second(segments copied) {
-  int64_t peak = 0;
-  for (const cut *from = copied.cuts; from < copied.cuts + copied.count; from++) {
-    peak = FFMAX(peak, (from[1].bytes_before - from->bytes_before) * 8000 / (from[1].at_ms - from->at_ms));
-  }
-  return peak;
-}
+// Beside a copy, a segment is as long as the copy's. Encoding more would come near a function's CPU time (journal 3280).
+enum { MOST_PIXELS_OF_SEGMENT = 150000000 };
 
 typedef struct {
-  int name, width, height;
-  int64_t bits_per_second;
+  variant_link link;
+  frame_size size;
+  bit_rates rates;
+  double frames_per_second;
   const uint8_t *profile_and_level;  // Three bytes.
 } variant;
 
-static void add_variant(buffer *text, variant added, bool has_sound, int64_t version) {
+static void add_link(buffer *text, const char *format, variant_link link) {
+  buffer_print(text, "?format=%s%s&variant=%d", format, link.is_aligned && link.name != COPIED_VARIANT ? "&aligned=1" : "", link.name);
+}
+
+static void add_variant(buffer *text, variant added, int channels) {
   const uint8_t *codec = added.profile_and_level;
-  int64_t bits_per_second = HEADROOM * (added.bits_per_second + (has_sound ? 2 * AAC_BITS_PER_CHANNEL_SECOND : 0));
-  buffer_print(text, "#EXT-X-STREAM-INF:BANDWIDTH=%lld,RESOLUTION=%dx%d,CODECS=\"avc1.%02x%02x%02x%s\"\n", (long long)bits_per_second,
-               added.width, added.height, codec[0], codec[1], codec[2], has_sound ? ",mp4a.40.2" : "");
-  buffer_print(text, "?format=m3u8&variant=%d&version=%lld\n", added.name, (long long)version);
+  bit_rates sound = bit_rates_of_sound(channels);
+  long long peak = added.rates.peak + sound.peak, average = added.rates.average + sound.average;
+  long long millihertz = llround(1000 * added.frames_per_second);
+  buffer_print(text, "#EXT-X-STREAM-INF:BANDWIDTH=%lld,RESOLUTION=%dx%d,AVERAGE-BANDWIDTH=%lld,FRAME-RATE=%lld.%03lld,",
+               peak, added.size.width, added.size.height, average, millihertz / 1000, millihertz % 1000);
+  buffer_print(text, "CODECS=\"avc1.%02x%02x%02x%s\"\n", codec[0], codec[1], codec[2], channels > 0 ? ",mp4a.40.2" : "");
+  add_link(text, "m3u8", added.link);
+  buffer_print(text, "&version=%lld\n", (long long)added.link.version);
+}
+
+// That of the fastest segment. Without an index it is what the header declares, and 0 if that is nothing.
+static double frame_rate(AVStream *track, segments parts) {
+  if (parts.cuts->position == NO_KEYFRAME) return track->avg_frame_rate.den > 0 ? av_q2d(track->avg_frame_rate) : 0;
+  double fastest = 0;
+  for (const cut *from = parts.cuts; from < parts.cuts + parts.count; from++) {
+    int steps = from[1].frame - 1 - from->frame;
+    int64_t first = avformat_index_get_entry(track, from->frame)->timestamp;
+    int64_t length = av_sat_sub64(avformat_index_get_entry(track, from->frame + steps)->timestamp, first);
+    if (length > 0) fastest = fmax(fastest, steps / av_q2d(track->time_base) / length);
+  }
+  return fastest;
+}
+
+// Frames that come too fast are left out, and those that stay too long are repeated.
+static double encoded_frame_rate(double source) {
+  if (source <= 0) return STREAM_FRAMES_PER_SECOND;
+  return fmin(STREAM_FRAMES_PER_SECOND, source * ceil(TICKS_PER_SECOND / source / (LONGEST_USUAL_FRAME + 1)));
 }
 
 buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version) {
   static const uint8_t HIGH_PROFILE_AT_LEVEL_4[] = {100, 0, 40};
-  bool has_sound = segments_have_sound(clip);
+  double per_second = frame_rate(clip->file->track, segments_at_keyframes(keyframes));
+  int channels = channels_of_segments(clip);
   buffer text = {0};
   buffer_print(&text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n");
   if (lacks_sound_decoder(clip)) buffer_print(&text, "# The sound is left out, since this build has no decoder for it.\n");
   segments copied = segments_to_copy(clip, keyframes);
   frame_shape shape = read_frame_shape(clip->file);
-  const AVCodecParameters *codec = clip->file->track->codecpar;
-  variant latest = {.bits_per_second = INT64_MAX};
-  if (copied.count > 0 && FFMAX(shape.width, shape.height) <= (max_side ?: MAX_MOVIE_SIDE)) {
-    latest = (variant){COPIED_VARIANT, shape.width, shape.height, peak_bits_per_second(copied), codec->extradata + 1};
-    add_variant(&text, latest, has_sound, version);
+  bool has_copy = copied.count > 0 && FFMAX(shape.width, shape.height) <= (max_side ?: MAX_MOVIE_SIDE) &&
+                  can_start_at_cuts(clip->file, copied.cuts, copied.count);
+  variant latest = {0};
+  if (has_copy) {
+    AVStream *track = clip->file->track;
+    latest = (variant){{COPIED_VARIANT, true, version}, {shape.width, shape.height}, bit_rates_of_copy(track, copied), per_second,
+                       track->codecpar->extradata + 1};
+    add_variant(&text, latest, channels);
   }
   for (size_t i = 0; i < FF_ARRAY_ELEMS(LADDER); i++) {
     int side = FFMIN(LADDER[i], max_side ?: USUAL_MAX_SIDE);
     frame_size size = clip_planes_size(clip->file, shape, side);
-    variant next = {side, size.width, size.height, h264_bits_per_second(size.width, size.height), HIGH_PROFILE_AT_LEVEL_4};
+    variant next = {{side, has_copy, version}, size, bit_rates_of_encoding(size.width, size.height), encoded_frame_rate(per_second),
+                    HIGH_PROFILE_AT_LEVEL_4};
+    if (has_copy && next.frames_per_second * size.width * size.height * longest_segment_ms(copied) / 1000 > MOST_PIXELS_OF_SEGMENT) continue;
     // A variant is of use only if it is smaller than the one before it, and needs clearly fewer bits.
-    if (next.width == latest.width || next.bits_per_second * 5 / 4 > latest.bits_per_second) continue;
-    add_variant(&text, latest = next, has_sound, version);
+    if (latest.size.width > 0 && (size.width == latest.size.width || next.rates.peak * 9 / 8 > latest.rates.peak)) continue;
+    add_variant(&text, latest = next, channels);
   }
   return text;
 }
 
-buffer list_segments(segments parts, int variant, int64_t version) {
+buffer list_segments(segments parts, variant_link link) {
   buffer text = {0};
   buffer_print(&text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n",
                (int)((longest_segment_ms(parts) + 999) / 1000));
   for (int i = 0; i < parts.count; i++) {
     int length_ms = parts.cuts[i + 1].at_ms - parts.cuts[i].at_ms;
-    buffer_print(&text, "#EXTINF:%d.%03d,\n?format=ts&variant=%d&segment=%d&version=%lld\n", length_ms / 1000, length_ms % 1000,
-                 variant, i, (long long)version);
+    buffer_print(&text, "#EXTINF:%d.%03d,\n", length_ms / 1000, length_ms % 1000);
+    add_link(&text, "ts", link);
+    buffer_print(&text, "&segment=%d&version=%lld\n", i, (long long)link.version);
   }
   buffer_print(&text, "#EXT-X-ENDLIST\n");
   return text;

@@ -7,7 +7,13 @@
 // The variant whose video is not encoded again. Any other is named by its longer side.
 enum { COPIED_VARIANT = 0 };
 
+typedef struct {
+  int name;
+  bool is_aligned;  // Its playlist offers the copy, so it has the copy's cuts and times: players change between them by number.
+  int64_t version;
+} variant_link;
+
 // HLS's list of the variants that are at most `max_side` large. If it is 0, they are the usual ones.
 buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version);
 
-buffer list_segments(segments parts, int variant, int64_t version);
+buffer list_segments(segments parts, variant_link link);

@@ -4,21 +4,25 @@
 
 #include "clip/timeline.h"
 
-enum { NO_KEYFRAME = -1 };
+enum { NO_KEYFRAME = -1, SHORTEST_LAST_MS = 500 };
 
 // A frame of ordinary video stays no longer than this. Players take a longer wait within a stream for a hole, and stall.
 enum { LONGEST_USUAL_FRAME = 100 * TICKS_PER_MS };
 
+// The most that an encoded variant has.
+enum { STREAM_FRAMES_PER_SECOND = 30 };
+
 typedef struct {
-  int64_t at_ms;         // At a keyframe it may be off by a few frames, since the index says only when that is decoded.
-  int64_t position;      // Of its keyframe in the file, or NO_KEYFRAME.
-  int64_t seek_time;     // A time from which the demuxer goes back to that keyframe.
-  int64_t bytes_before;  // Of all the frames before that keyframe.
+  int64_t at_ms;      // At a keyframe it may be off by a few frames, since the index says only when that is decoded.
+  int64_t position;   // Of its keyframe in the file, or NO_KEYFRAME.
+  int64_t seek_time;  // A time from which the demuxer goes back to that keyframe.
+  int frame;          // That keyframe's place in the index.
 } cut;
 
 typedef struct {
   cut *cuts;  // There is one more than there are segments. The last is the clip's end.
   int count;
+  int64_t decoding_delay;  // In ticks, from when a segment's first frame is decoded to when it is shown.
 } segments;
 
 // These must come before anything else is read from the timeline.
@@ -29,8 +33,8 @@ segments segments_between_keyframes(timeline *clip);
 // Of about two seconds each.
 segments segments_to_encode(segments keyframes);
 
-// The same, but longer where keyframes are further apart. There are none unless browsers can play the clip's video as it is.
-segments segments_to_copy(timeline *clip, segments keyframes);
+// The same, but longer where keyframes are further apart.
+segments segments_at_keyframes(segments keyframes);
 
 int64_t longest_segment_ms(segments self);
 

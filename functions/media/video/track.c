@@ -25,6 +25,12 @@ coded_track track_new(int units_per_second) {
 
 void track_add(coded_track *self, AVPacket *packet) { buffer_append(&self->packets, (void *)&packet, sizeof(AVPacket *)); }
 
+void track_free(coded_track *self) {
+  for (int i = 0; i < track_count(self); i++) av_packet_free(&track_packets(self)[i]);
+  buffer_free(&self->packets);
+  avcodec_parameters_free(&self->codec);
+}
+
 typedef struct {
   buffer written;
   size_t position;
@@ -71,15 +77,13 @@ static buffer write_tracks(AVFormatContext *muxer, coded_track *video, coded_tra
   }
   check_encoding(avformat_write_header(muxer, NULL));
   for (int i = 0; i < count; i++) {
-    AVPacket **packets = (AVPacket **)tracks[i]->packets.bytes;
+    AVPacket **packets = track_packets(tracks[i]);
     for (int j = 0; j < track_count(tracks[i]); j++) {
       packets[j]->stream_index = i;
       av_packet_rescale_ts(packets[j], (AVRational){1, tracks[i]->units_per_second}, muxer->streams[i]->time_base);
       check_encoding(av_interleaved_write_frame(muxer, packets[j]));
-      av_packet_free(&packets[j]);
     }
-    buffer_free(&tracks[i]->packets);
-    avcodec_parameters_free(&tracks[i]->codec);
+    track_free(tracks[i]);
   }
   check_encoding(av_write_trailer(muxer));
   av_free(muxer->pb->buffer);
@@ -105,5 +109,6 @@ buffer write_transport_stream(coded_track *video, coded_track *sound) {
   // Its packets' counters cannot go on from those of the segment before.
   check_encoding(av_opt_set(muxer->priv_data, "mpegts_flags", "initial_discontinuity", 0));
   check_encoding(av_opt_set_int(muxer->priv_data, "pat_period", INT32_MAX, 0));
+  check_encoding(av_opt_set_int(muxer->priv_data, "sdt_period", INT32_MAX, 0));
   return write_tracks(muxer, video, sound);
 }

@@ -19,6 +19,10 @@ void track_add(coded_track *self, AVPacket *packet);
 
 static inline int track_count(const coded_track *self) { return self->packets.length / sizeof(AVPacket *); }
 
+static inline AVPacket **track_packets(const coded_track *self) { return (AVPacket **)self->packets.bytes; }
+
+void track_free(coded_track *self);
+
 // These free the tracks. The MP4 has its index first.
 buffer write_mp4(coded_track *video, coded_track *sound);
 buffer write_transport_stream(coded_track *video, coded_track *sound);

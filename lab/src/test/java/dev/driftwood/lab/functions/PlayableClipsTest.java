@@ -215,6 +215,17 @@ class PlayableClipsTest {
         bench.shell("rm minute.mp4 upright.mp4");
     }
 
+    @Test
+    void besideACopyWithLongSegmentsOnlySizesThatAreQuickToEncodeAreOffered() {
+        bench.ffmpeg("-f lavfi -i testsrc2=s=1440x810:d=0.2,tpad=stop=200:stop_mode=clone,noise=alls=5:allf=t"
+                + " -preset ultrafast -b:v 8M -sc_threshold 0 sparse.mp4");
+
+        assertThat(player.text("sparse.mp4", "?format=m3u8"))
+                .containsSubsequence("1440x810", "variant=0", "854x480", "480x270")
+                .doesNotContain("1280x720");
+        bench.shell("rm sparse.mp4");
+    }
+
     @ParameterizedTest
     @CsvSource({"25, 25", "250, 0"})
     void aStoryboardHasAFrameForEachCue(int framesPerKeyframe, int framesIntoCue) {

@@ -33,6 +33,11 @@ record Player(Workbench bench) {
         return new String(bench.read("got"), ISO_8859_1);
     }
 
+    byte[] segment(String source, String link) {
+        assertThat(follow(source, link).contentTypes()).containsExactly("video/mp2t");
+        return bench.read("got");
+    }
+
     static List<String> linksIn(String text) {
         return text.lines().filter(line -> line.startsWith("?")).toList();
     }
@@ -42,9 +47,8 @@ record Player(Workbench bench) {
         String variant = linksIn(text(source, "?format=m3u8")).getFirst();
         var whole = new ByteArrayOutputStream();
         for (String segment : linksIn(text(source, variant))) {
-            assertThat(follow(source, segment).contentTypes()).containsExactly("video/mp2t");
+            whole.writeBytes(segment(source, segment));
             assertThat(bench.ffprobe("got", "packet=flags -select_streams v")).startsWith("K");
-            whole.writeBytes(bench.read("got"));
         }
         bench.write("whole.ts", whole.toByteArray());
         return variant;
