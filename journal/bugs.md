@@ -324,6 +324,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3280](3280-variants-differed-in-time.md) | The variants of a stream differed in time |
 | [3281](3281-copied-segments-did-not-play-alone.md) | Copied segments did not play alone, or not as their source |
 | [3282](3282-bandwidth-was-guessed.md) | `BANDWIDTH` was guessed |
+| [3283](3283-an-early-pause-counted-twice.md) | An early pause counted twice in a program stream's length |
 
 ## Saved data: consensus, old disks and full disks
 

@@ -304,7 +304,16 @@ bool broadcast_seek(container *file, int64_t time) {
 typedef struct {
   int64_t undecodable_length;  // Of the frames that a cut has left without those that they refer to.
   int64_t time;                // When the first other frame is shown, if that is written.
+  int64_t early_pause;         // Among the first frames.
 } beginning;
+
+// An encoder decodes its first frame early by as long as its first frames last, so a pause among them is twice in the times of decoding.
+static int64_t pause_within_delay(const container *file, const AVPacket *first) {
+  enum { USUAL_DELAYED_FRAMES = 2, MOST_DELAYED_FRAMES = 5 };
+  if (first->pts == AV_NOPTS_VALUE || first->dts == AV_NOPTS_VALUE) return 0;
+  int64_t delay = first->pts - first->dts, length = first->duration ?: file->frame_length;
+  return whole_frames(delay, length) <= MOST_DELAYED_FRAMES ? 0 : delay - (numbers_its_frames(file->track) ? USUAL_DELAYED_FRAMES : 1) * length;
+}
 
 static int64_t written_time(container *file, const AVPacket *packet) {
   return packet->pos < 0 || packet->pts == AV_NOPTS_VALUE || broadcast_has_next_frames_time(file, packet) ? AV_NOPTS_VALUE : packet->pts;
@@ -326,8 +335,12 @@ static beginning find_beginning(container *file) {
     if (follows_keyframe != order.has_keyframe) {
       keyframes_rank = rank;
       found.time = is_first && packet->pos >= 0 ? packet->pts : written_time(file, packet);
+      found.early_pause = is_first ? pause_within_delay(file, packet) : 0;
       av_packet_move_ref(keyframe, packet);
-    } else if (follows_keyframe && is_decodable_from(codec, keyframe, packet)) {
+      continue;
+    }
+    found.early_pause = 0;  // Frames that are shown before a keyframe delay it too.
+    if (follows_keyframe && is_decodable_from(codec, keyframe, packet)) {
       found.time = FFMIN(found.time, written_time(file, packet));
     } else {
       found.undecodable_length += packet->duration;
@@ -362,7 +375,7 @@ broadcast_length broadcast_measure(container *file) {
   require_searchable(file, file->source.size);
   bool is_video = file->track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO, is_counted = is_video && container_is(file, "mpeg");
   beginning first = is_video ? find_beginning(file) : (beginning){.time = AV_NOPTS_VALUE};
-  int64_t length = -first.undecodable_length, shown_end = first.time;
+  int64_t length = -first.undecodable_length - first.early_pause, shown_end = first.time;
   broadcast_rewind(file);
   AVPacket *packet = av_packet_alloc();
   frame_count count = {.end = AV_NOPTS_VALUE};

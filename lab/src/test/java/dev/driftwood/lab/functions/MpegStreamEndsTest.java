@@ -46,6 +46,15 @@ class MpegStreamEndsTest extends NumberedClips {
         assertThat(frameAt("part.ts", frames - 1)).isEqualTo(99);
     }
 
+    @ParameterizedTest
+    @CsvSource({"mpeg2video, 1", "mpeg4 -bf 2, 1", "libx264, 1", "libx264, 2", X265 + ", 2"})
+    void aPauseAfterAProgramStreamsFirstFramesCountsOnce(String encoder, int beforePause) {
+        bench.shell("ffmpeg -nostdin -v fatal -f lavfi -i testsrc=s=128x64:d=4,format=yuv420p -vf \"select='lt(n,"
+                + beforePause + ")+gt(n,30)'\" -fps_mode passthrough -c:v " + encoder + " -f vob paused.mpg");
+
+        assertThat(probe("paused.mpg").path("duration_ms").asInt()).isEqualTo(100 * FRAME_MS);
+    }
+
     @Test
     void theClockOfAnotherProgramAddsNothing() {
         bench.ffmpeg(NUMBERED + "-f lavfi -i sine=d=4:r=48000 -c:v mpeg2video -c:a mp2 one.ts");
