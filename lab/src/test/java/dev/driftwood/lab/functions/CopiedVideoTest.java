@@ -97,7 +97,8 @@ class CopiedVideoTest {
         // Both the track's header and its description state the size.
         IntStream.range(clip.length - 900, clip.length - 6)
                 .filter(at -> clip[at] == 0 && clip[at + 1] == (byte) 128)
-                .forEach(at -> IntStream.of(at + 3, at + 5).filter(i -> clip[i] == 96).forEach(i -> clip[i] = 88));
+                .forEach(at ->
+                        IntStream.of(at + 3, at + 5).filter(i -> clip[i] == 96).forEach(i -> clip[i] = 88));
         bench.write("clip.mp4", clip);
 
         assertThat(player.watch("clip.mp4")).doesNotContain("variant=0&");
