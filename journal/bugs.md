@@ -777,5 +777,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [370](370-a-call-is-accepted-without-its-code.md) | A call that was held up for long could be accepted without its code |
 | [635](635-a-time-of-centuries-failed-every-write.md) | A time of centuries failed every write |
 | [690](690-the-new-release-unpacked-over-the-old.md) | The new release unpacked over the old one |
+| [3260](3260-a-walk-and-a-match-took-one-write.md) | A walk and a match both took one write |
 
 There is no entry 34. It was merged into 32. Other numbers were never used.

@@ -102,6 +102,9 @@ final class OutboxMaintenance {
                 !batch.isEmpty();
                 batch = unmatched(outbox, batch.getLast().getSerial())) {
             var match = OutboxCommand.Match.newBuilder();
+            triggers.stream()
+                    .filter(trigger -> trigger.subscription().getIsStarting())
+                    .forEach(trigger -> match.addStarting(trigger.id()));
             for (Event event : batch) {
                 List<Long> matching = triggers.stream()
                         .filter(trigger -> trigger.covers(event))

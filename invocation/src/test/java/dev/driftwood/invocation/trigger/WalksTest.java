@@ -18,6 +18,7 @@ import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.outbox.OutboxView;
 import dev.driftwood.store.outbox.Outboxes;
@@ -27,6 +28,7 @@ import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Backlog;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventFilter;
+import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.store.wire.SegmentRevision;
@@ -96,6 +98,34 @@ class WalksTest {
                 .containsAll(owed.entrySet().stream()
                         .map(last -> "box/" + last.getKey() + " " + last.getValue())
                         .toList());
+    }
+
+    @Test
+    void aTriggerTakesEachVersionOnceThoughItsWriterLackedTheCatalog() {
+        put("in/a.jpg", Outbox.UNMATCHED);
+        matchAll(List.of(ID));
+        put("in/b.jpg", Outbox.UNMATCHED);
+        apply(anyShard(), OutboxCommand.newBuilder().setWalk(walk(0)));
+        put("in/c.jpg", Outbox.UNMATCHED);
+        matchAll(List.of(ID));
+        put("in/d.jpg", Outbox.UNMATCHED);
+        matchAll(List.of());
+
+        finish(walk(0), () -> {});
+
+        assertThat(delivered)
+                .map(Event::getObject)
+                .containsExactlyInAnyOrder("box/in/a.jpg", "box/in/b.jpg", "box/in/c.jpg", "box/in/d.jpg");
+    }
+
+    private void matchAll(List<Long> starting) {
+        var match = OutboxCommand.Match.newBuilder().addAllStarting(starting);
+        Notify notify = Notify.newBuilder().addSubscriptions(ID).build();
+        long last = anyShard().read(OutboxMachine.ID, (table, _) -> new OutboxView(table).lastSerial());
+        for (long serial = 1; serial <= last; serial++) {
+            match.putBySerial(serial, notify);
+        }
+        apply(anyShard(), OutboxCommand.newBuilder().setMatch(match));
     }
 
     @Test

@@ -177,7 +177,10 @@ public final class Outbox extends OutboxView {
         for (var matched : new TreeMap<>(match.getBySerialMap()).entrySet()) {
             Optional<Event> event = event(UNMATCHED, Stage.WAITING, matched.getKey());
             if (event.isPresent()) {
-                publish(event.get(), matched.getValue().getSubscriptionsList());
+                List<Long> owed = matched.getValue().getSubscriptionsList().stream()
+                        .filter(subscription -> !isLeftToWalk(event.get(), subscription, match))
+                        .toList();
+                publish(event.get(), owed);
                 remove(UNMATCHED, Stage.WAITING, matched.getKey());
                 if (table.isEntryFull()) {
                     return result(0, true);
@@ -185,6 +188,17 @@ public final class Outbox extends OutboxView {
             }
         }
         return result(0, false);
+    }
+
+    /** A version that was written before a subscription's walk began here is one of the existing ones, which the walk takes. */
+    private boolean isLeftToWalk(Event unmatched, long subscription, OutboxCommand.Match match) {
+        if (!unmatched.hasWrittenIn()) {
+            return false;
+        }
+        EventQueue queue = queue(subscription);
+        return queue.hasWalk()
+                ? unmatched.getWrittenIn() < queue.getWalk().getGeneration()
+                : match.getStartingList().contains(subscription);
     }
 
     void reject(OutboxCommand.Reject reject) {

@@ -1,6 +1,7 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.outbox.EventFilters;
 import dev.driftwood.store.outbox.Outbox;
@@ -22,12 +23,14 @@ public final class KeyEvents {
     private final Outbox outbox;
     private final WalkState walks;
     private final boolean isAfterV44;
+    private final boolean isAfterV47;
 
     KeyEvents(Table table, Write write) {
         this.write = write;
         outbox = Outbox.beside(table);
         walks = outbox.walkState();
         isAfterV44 = !table.isCommandFromV44OrEarlier();
+        isAfterV47 = table.commandFormat().compareTo(FormatVersion.V47) > 0;
     }
 
     /** As {@link Walks.Heads#visit}. */
@@ -72,15 +75,17 @@ public final class KeyEvents {
                     Stream.concat(subscriptions.stream(), watching).distinct().toList();
         }
         if (!subscriptions.isEmpty()) {
-            Event event = Event.newBuilder()
+            Event.Builder event = Event.newBuilder()
                     .setObjectBytes(write.getNameBytes())
                     .setVersion(version)
                     .setIsDelete(isDelete)
                     .setAfterV44(isAfterV44)
                     .setWrittenMillis(notify.hasWrittenMillis() ? notify.getWrittenMillis() : write.getModifiedMillis())
-                    .addAllCauses(notify.getCausesList())
-                    .build();
-            outbox.publish(event, subscriptions);
+                    .addAllCauses(notify.getCausesList());
+            if (isAfterV47 && !isDelete && subscriptions.contains(Outbox.UNMATCHED)) {
+                event.setWrittenIn(walks.getGeneration());
+            }
+            outbox.publish(event.build(), subscriptions);
         }
     }
 }
