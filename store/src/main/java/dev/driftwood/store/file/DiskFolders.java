@@ -42,6 +42,11 @@ public record DiskFolders(Path main, List<Path> extra) {
         return extraFolder.resolve("objects-" + mainLabel().hex());
     }
 
+    /** The main disk is labelled when it is first given another. */
+    boolean hasHadExtraDisks() throws IOException {
+        return DiskLabel.in(main).isPresent();
+    }
+
     DiskLabel mainLabel() throws IOException {
         return DiskLabel.of(Files.createDirectories(main));
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.store.file;
 
+import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import java.io.IOException;
@@ -23,23 +24,29 @@ final class ExtraDisk {
     /** A disk may pass its probes and still fail its syncs. Each return starts repair over, so each rest is twice the last. */
     private static final Duration FIRST_REST = Duration.ofSeconds(10);
 
+    /** The file by which an operator says that a folder is on a new disk, and is no mount point that lacks its disk. */
+    private static final String NEW_DISK = "new-disk";
+
     private final Path root;
     private final long reserveBytes;
     private final Runnable onChange;
     private final MonotonicClock clock;
 
     private volatile @Nullable Disk disk;
+    private volatile boolean isNew;
     private Duration nextRest = FIRST_REST;
     private Deadline rest;
     private boolean isReported;
     private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
     private Deadline probeDue;
 
-    ExtraDisk(Path root, long reserveBytes, Runnable onChange, MonotonicClock clock) {
+    /** @param isNew whether the folder may be labelled without the operator's word */
+    ExtraDisk(Path root, boolean isNew, long reserveBytes, Runnable onChange, MonotonicClock clock) {
         this.clock = clock;
         this.probeDue = Deadline.after(clock, LONGEST_PROBE);
         this.rest = Deadline.after(clock, Duration.ZERO);
         this.root = root;
+        this.isNew = isNew;
         this.reserveBytes = reserveBytes;
         this.onChange = onChange;
     }
@@ -74,10 +81,19 @@ final class ExtraDisk {
     }
 
     private Disk open() throws IOException {
+        Path consent = root.resolveSibling(NEW_DISK);
+        if (!isNew && DiskLabel.in(root).isEmpty() && !Files.exists(consent)) {
+            throw new IOException(
+                    "it has no label of this node. Mount its disk, or if the disk is new or was replaced, create the file "
+                            + consent);
+        }
         if (!Files.isDirectory(root)) {
             Files.createDirectory(root);
         }
         DiskLabel label = DiskLabel.of(root);
+        isNew = false;
+        Files.deleteIfExists(consent);
+        ChecksummedFile.syncFolder(root.toAbsolutePath().resolveSibling(""));
         label.probe();
         return new Disk(
                 root, label.id(), reserveBytes, new FileSyncs(this::noteFailedSync), DiskCalls.toExtraDisk(), clock);

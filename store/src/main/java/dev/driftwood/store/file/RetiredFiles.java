@@ -29,7 +29,7 @@ public final class RetiredFiles {
     /** Call it before the store starts. It does nothing if it has been done for this folder. */
     public static void keep(DiskFolders folders, Path retired) throws IOException {
         keep(folders.main(), retired, retired);
-        for (Path extra : folders.extra()) {
+        for (Path extra : extraFoldersInUse(folders)) {
             Path root = folders.rootIn(extra);
             keep(root, retired, root.resolve(ON_AN_EXTRA_DISK).resolve(retired.getFileName()));
         }
@@ -37,7 +37,7 @@ public final class RetiredFiles {
 
     /** Frees what the extra disks keep for retired folders other than these. */
     public static void keepOnly(DiskFolders folders, List<Path> retired) throws IOException {
-        for (Path extra : folders.extra()) {
+        for (Path extra : extraFoldersInUse(folders)) {
             File[] kept =
                     folders.rootIn(extra).resolve(ON_AN_EXTRA_DISK).toFile().listFiles();
             for (File links : Objects.requireNonNullElse(kept, new File[0])) {
@@ -46,6 +46,10 @@ public final class RetiredFiles {
                 }
             }
         }
+    }
+
+    private static List<Path> extraFoldersInUse(DiskFolders folders) throws IOException {
+        return folders.hasHadExtraDisks() ? folders.extra() : List.of();
     }
 
     private static void keep(Path shelf, Path retired, Path into) {

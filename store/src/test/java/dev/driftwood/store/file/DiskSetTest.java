@@ -86,9 +86,28 @@ class DiskSetTest {
     }
 
     @Test
+    void aMountPointWithoutItsDiskTakesNoFilesUntilTheOperatorCallsItNew() throws IOException {
+        BlobStore running = open(second);
+        Files.move(second, folder.resolve("away"));
+        Files.createDirectory(second);
+        running.disks().check().join();
+        running.disks().check().join();
+        assertThat(running.disks().outOfService()).isEqualTo(1);
+
+        BlobStore restarted = open(Files.createSymbolicLink(folder.resolve("respelt"), second));
+        assertReadable(restarted, fill(restarted));
+        assertThat(second).isEmptyDirectory();
+
+        Path consent = Files.createFile(second.resolve("new-disk"));
+        restarted.disks().check().join();
+        assertThat(restarted.disks().outOfService()).isZero();
+        assertThat(consent).doesNotExist();
+    }
+
+    @Test
     void aDiskThatFailsASyncReturnsAfterARestThatDoubles() throws IOException {
         var clock = new VirtualClock(0);
-        var disk = new ExtraDisk(second, 0, () -> {}, clock);
+        var disk = new ExtraDisk(second, true, 0, () -> {}, clock);
         disk.check().join();
 
         for (int restSeconds : List.of(10, 20, 40)) {
