@@ -23,7 +23,7 @@ public interface Groups extends GroupCalls {
      * are lost. It is safe to ask again.
      *
      * @throws IllegalArgumentException if one of the named nodes is not missing
-     * @throws NotApplied if nothing was changed, because a node must first answer, or be named or trusted
+     * @throws NotApplied if nothing was changed, because a node must first answer, or be named or trusted, or a copy must be chosen
      * @throws OutcomeUnknown if some groups may still be down until it is asked again
      */
     RevivalPlan revive(Revival.Request request, Deadline deadline) throws NotApplied, OutcomeUnknown;

@@ -1,7 +1,6 @@
 package dev.driftwood.replication;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -56,12 +55,4 @@ public interface ReplicatedMachine {
      * {@code context} are its own. It gets no command or query for any other. Writes wait for this, so it must be brief.
      */
     default void narrow(Table state, ApplyContext context) {}
-
-    /**
-     * For a row of a client's bytes, which the group can do without: the keys of the rows that identify its value. Two states of the
-     * group that both have those, and agree on them, agree on this one. A revival can then replace a damaged value from an older copy.
-     */
-    default Optional<List<ByteString>> keysIdentifying(ByteString key, TableView state) {
-        return Optional.empty();
-    }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -101,7 +102,9 @@ class BeyondParityTest {
             node.start().save("later");
 
             RevivalPlan plan = node.groups()
-                    .revive(new Revival.Request(Set.of(), Set.of(), true), Deadline.after(TestCluster.PATIENCE));
+                    .revive(
+                            new Revival.Request(Set.of(), Set.of(), Map.of(), true),
+                            Deadline.after(TestCluster.PATIENCE));
 
             assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
         }

@@ -3,15 +3,12 @@ package dev.driftwood.replication;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** A machine that shows every loss, repeat and reordering: commands append to a list, and queries read it. */
 final class Lists implements ReplicatedMachine {
     static final MachineId ID = new MachineId(9);
     private static final ByteString LENGTH = ByteString.copyFromUtf8("length");
     private static final ByteString ITEMS = ByteString.copyFromUtf8("item/");
-
-    private static final String SECOND_ITEM = "item/000000002";
 
     /** A query that answers with the list's length. Any other gets the items, without their padding. */
     static final ByteString HOW_LONG = LENGTH;
@@ -27,12 +24,6 @@ final class Lists implements ReplicatedMachine {
     @Override
     public boolean mayWaitForCompany(ByteString item) {
         return true;
-    }
-
-    /** The second item stands for a value that may change with any command. */
-    @Override
-    public Optional<List<ByteString>> keysIdentifying(ByteString key, TableView state) {
-        return Optional.of(key.toStringUtf8().equals(SECOND_ITEM) ? List.of(LENGTH) : List.of());
     }
 
     /** Returns the list's new length. */

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -130,7 +131,7 @@ class LoneReplicaTest {
 
         assertStaysClosed();
         RevivalPlan plan = node.groups()
-                .revive(new Revival.Request(Set.of(), Set.of(), true), Deadline.after(TestCluster.PATIENCE));
+                .revive(new Revival.Request(Set.of(), Set.of(), Map.of(), true), Deadline.after(TestCluster.PATIENCE));
 
         assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
         assertThat(files).isNotEmpty().allMatch(Files::exists);

@@ -20,11 +20,14 @@ import dev.driftwood.replication.ratis.RaftLogFolder;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.revival.Revival;
-import dev.driftwood.testing.ExpectedToFail;
+import dev.driftwood.replication.revival.RevivalPlan;
+import dev.driftwood.replication.revival.RevivalPlan.Preference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ class RetiredCopiesTest {
     private Node a;
     private Node b;
     private Node c;
+    private int lengthOfTheNewest;
 
     @BeforeEach
     void start() throws IOException, GroupFailure {
@@ -89,21 +93,43 @@ class RetiredCopiesTest {
     }
 
     @Test
-    void aDamagedCopyIsPassedOverIfItsLostValueMayHaveChangedSinceTheSoundOne() throws Exception {
+    void aRevivalChangesNothingUntilTheOperatorChoosesBetweenADamagedCopyAndAnOlderOne() throws Exception {
+        String item = damageTheNewestCopies(true);
+
+        assertThatThrownBy(this::revive)
+                .isInstanceOf(NotApplied.class)
+                .hasMessageContainingAll("is damaged", "On n2", "is sound but older", "--use-damaged", "--use-sound");
+        assertThat(reviveWith(Map.of(CHILD, Preference.SOUND), true).choices())
+                .singleElement()
+                .satisfies(choice -> assertThat(choice.damaged().end())
+                        .isGreaterThan(choice.sound().end()));
+        assertThat(List.of(a, b, c)).noneMatch(node -> Files.exists(node.folder.resolve("revival")));
+
+        assertThat(reviveWith(Map.of(SHARD, Preference.SOUND), false).revived()).containsExactly(SHARD);
+
+        assertThat(holderOf(SHARD)).isSameAs(c);
+        assertThat(c.items()).contains(item).doesNotContain("only in the damaged copies");
+    }
+
+    @Test
+    void aDamagedCopyNeedsNoChoiceIfASoundOneHasAsMuch() throws Exception {
         var saved = new SavedItems(cluster, 3);
-        String item = saved.add(2, 2000).getLast();
+        String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
-        Damage.removeParity(a);
         Damage.removeParity(b);
-        c.stop();
-        a.save("only in the damaged copies");
-        stopAndDamage(item, true);
+        Damage.removeParity(c);
+        c.save("last");
+        cluster.runUntil(
+                () -> Stream.of(a, b, c).allMatch(node -> node.localItems().contains("last")));
+        cluster.cutPower();
+        for (Node node : List.of(b, c)) {
+            Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        }
         cluster.retire(a, b, c);
 
         assertThat(revive()).containsExactly(SHARD);
 
-        assertThat(holderOf(SHARD)).isSameAs(c);
-        assertThat(c.items()).contains(item);
+        assertThat(a.items()).contains(item, "last");
     }
 
     @ParameterizedTest
@@ -127,26 +153,19 @@ class RetiredCopiesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDamagedCopyGetsItsLostValuesFromASoundOneThatLacksFarMore(boolean isFlushed) throws Exception {
-        String item = reviveWithDamageInItem(1, isFlushed);
+    void aDamagedCopyThatIsChosenGivesItsLaterWrites(boolean isFlushed) throws Exception {
+        var _ = damageTheNewestCopies(isFlushed);
 
-        Node heir = holderOf(SHARD);
-        cluster.want(heir, heir.equals(a) ? b : a, c);
-        cluster.runUntil(() -> c.localItems().containsAll(List.of(item, "only in the damaged copies")));
+        RevivalPlan plan = reviveWith(Map.of(SHARD, Preference.DAMAGED), false);
+
+        assertThat(plan.lossOf(plan.steps().getFirst())).contains("its damaged rows");
+        assertThat(holderOf(SHARD).length()).isEqualTo(lengthOfTheNewest);
     }
 
-    @Test
-    @ExpectedToFail(
-            issue = "A revival prefers a sound copy of any age to one that it cannot salvage",
-            with = "the items that are left")
-    void aCopyThatCannotBeSalvagedStillGivesItsLaterWrites() throws Exception {
-        var _ = reviveWithDamageInItem(2, true);
-    }
-
-    /** Returns that item. */
-    private String reviveWithDamageInItem(int number, boolean isFlushed) throws Exception {
+    /** Returns the item that only the oldest copy, which is c's, can still read. */
+    private String damageTheNewestCopies(boolean isFlushed) throws Exception {
         var saved = new SavedItems(cluster, 3);
-        String item = saved.add(number, 2000).getLast();
+        String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         Damage.removeParity(a);
         Damage.removeParity(b);
@@ -154,14 +173,15 @@ class RetiredCopiesTest {
         for (int i = 0; i < 110; i++) {
             a.save("only in the damaged copies");
         }
-        int length = a.length();
+        lengthOfTheNewest = a.length();
         stopAndDamage(item, isFlushed);
         cluster.retire(a, b, c);
-
-        assertThat(revive()).containsExactly(SHARD);
-
-        assertThat(holderOf(SHARD).length()).as("the items that are left").isEqualTo(length);
         return item;
+    }
+
+    private RevivalPlan reviveWith(Map<GroupId, Preference> preferences, boolean isDryRun) throws GroupFailure {
+        var request = new Revival.Request(Set.of("n0", "n1", "n2"), Set.of(), preferences, isDryRun);
+        return c.groups().revive(request, Deadline.after(PATIENCE));
     }
 
     @Test

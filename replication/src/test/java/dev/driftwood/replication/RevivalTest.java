@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -294,7 +295,7 @@ class RevivalTest {
 
             assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
             assertThat(plan.steps()).isEmpty();
-            var named = new Revival.Request(Set.of("n1", "n2"), Set.of(TestCluster.SHARD), false);
+            var named = new Revival.Request(Set.of("n1", "n2"), Set.of(TestCluster.SHARD), Map.of(), false);
             survivor.groups().revive(named, Deadline.after(TestCluster.PATIENCE));
             survivor.save("later");
             assertThat(survivor.items()).containsOnly("later");
@@ -310,7 +311,7 @@ class RevivalTest {
             cluster.node(1).stop();
             cluster.node(2).stop();
 
-            var request = new Revival.Request(Set.of("n1", "n2"), Set.of(TestCluster.SHARD), true);
+            var request = new Revival.Request(Set.of("n1", "n2"), Set.of(TestCluster.SHARD), Map.of(), true);
             RevivalPlan plan = survivor.groups().revive(request, Deadline.after(TestCluster.PATIENCE));
 
             assertThat(plan.steps())

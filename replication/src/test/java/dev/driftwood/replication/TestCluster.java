@@ -418,7 +418,8 @@ final class TestCluster implements AutoCloseable {
         }
 
         RevivalPlan reviveWithin(Duration patience, String... gone) throws GroupFailure {
-            return groups().revive(new Revival.Request(Set.of(gone), Set.of(), false), Deadline.after(patience));
+            return groups().revive(
+                            new Revival.Request(Set.of(gone), Set.of(), Map.of(), false), Deadline.after(patience));
         }
 
         boolean isRunning() {

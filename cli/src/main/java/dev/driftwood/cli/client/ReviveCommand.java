@@ -46,6 +46,20 @@ public final class ReviveCommand implements Runnable {
             description = "Groups, such as shard-7, that are to begin again with nothing if no copy of them is left.")
     List<String> empty = List.of();
 
+    @Option(
+            names = "--use-damaged",
+            split = ",",
+            paramLabel = "GROUP",
+            description = "Groups that take their newest copy though it is damaged, and lose its damaged rows.")
+    List<String> useDamaged = List.of();
+
+    @Option(
+            names = "--use-sound",
+            split = ",",
+            paramLabel = "GROUP",
+            description = "Groups that take an older, sound copy if the newest is damaged, and lose the writes since.")
+    List<String> useSound = List.of();
+
     /** Shows what would be lost before it is. It is off because the command is asked for to revive: see journal 1546. */
     @Option(names = "--dry-run", description = "Only print the plan.")
     boolean isDryRun;
@@ -65,6 +79,10 @@ public final class ReviveCommand implements Runnable {
         }
         if (!output.isJson()) {
             printPlan(plan);
+        }
+        if (!plan.path("choices").isEmpty()) {
+            output.print(plan, () -> {});
+            throw new CommandException("Nothing was revived, since a copy must be chosen first.");
         }
         var done = (ObjectNode) ask(false);
         if (done.path("revived").isEmpty()) {
@@ -110,8 +128,14 @@ public final class ReviveCommand implements Runnable {
     private JsonNode ask(boolean onlyThePlan) {
         String path =
                 gone.isEmpty() ? "/v1/cluster/revive" : "/v1/nodes" + NodeClient.path(String.join(",", gone)) + "/gone";
-        String groups = URLEncoder.encode(String.join(",", empty), StandardCharsets.UTF_8);
-        return connection.ask("POST", path + "?dry_run=" + onlyThePlan + "&empty=" + groups);
+        return connection.ask(
+                "POST",
+                path + "?dry_run=" + onlyThePlan + "&empty=" + encoded(empty) + "&use_damaged=" + encoded(useDamaged)
+                        + "&use_sound=" + encoded(useSound));
+    }
+
+    private static String encoded(List<String> groups) {
+        return URLEncoder.encode(String.join(",", groups), StandardCharsets.UTF_8);
     }
 
     private static void printPlan(JsonNode plan) {
@@ -125,7 +149,7 @@ public final class ReviveCommand implements Runnable {
                         step.path("loses").asText());
             }
             table.print();
-        } else if (plan.path("without_copy").isEmpty()) {
+        } else if (plan.path("without_copy").isEmpty() && plan.path("choices").isEmpty()) {
             System.out.println(
                     "No group needs a revival. If a node waits for its witnesses, ./driftwood status says what to do.");
         }
@@ -135,9 +159,12 @@ public final class ReviveCommand implements Runnable {
                     copy.path("folder").asText(),
                     copy.path("node").asText(),
                     copy.path("last_entry").asText(),
-                    copy.path("is_used").asBoolean()
-                            ? "It is used, since no sound copy has as much."
-                            : "It is passed over, and kept.");
+                    copy.path("is_used").asBoolean() ? "It is used." : "It is kept.");
+        }
+        for (JsonNode choice : plan.path("choices")) {
+            System.out.printf(
+                    "%s.%n  Choose with --use-damaged %2$s or --use-sound %2$s%n",
+                    choice.path("copies").asText(), choice.path("group").asText());
         }
         if (!plan.path("banned").isEmpty()) {
             System.out.println("Banned for good: " + listed(plan.path("banned")));

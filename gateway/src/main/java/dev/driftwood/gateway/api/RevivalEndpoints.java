@@ -16,11 +16,14 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
+import dev.driftwood.replication.revival.RevivalPlan.Preference;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +32,15 @@ import org.jspecify.annotations.Nullable;
 public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocations, MonotonicClock clock) {
     private static final Duration WAIT = Duration.ofSeconds(25);
     private static final Duration WAIT_FOR_AUDITS = Duration.ofSeconds(15);
-    private static final AcceptedInputs OPTIONS = AcceptedInputs.NONE.withParameters("dry_run", "empty");
+    private static final AcceptedInputs OPTIONS =
+            AcceptedInputs.NONE.withParameters("dry_run", "empty", "use_damaged", "use_sound");
 
     /** @param folder where the copy is in that node's data folder. Null if the group begins empty */
     record Step(String group, String node, @Nullable String folder, String loses) {}
 
-    /** @param isUsed no sound copy could take its place */
     record DamagedCopy(String group, String node, String folder, long lastEntry, boolean isUsed) {}
+
+    record Choice(String group, String copies) {}
 
     /** @param stillChecking the shards that have yet to list their calls that have lost writes */
     record Plan(
@@ -44,6 +49,7 @@ public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocat
             List<String> banned,
             List<String> withoutCopy,
             List<DamagedCopy> damaged,
+            List<Choice> choices,
             List<String> stillChecking) {}
 
     public List<Endpoint> endpoints() {
@@ -56,11 +62,11 @@ public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocat
 
     private Response revive(Endpoint.Call call) throws RequestFailure {
         RequestTarget target = call.request().target();
-        var mayBeEmpty = new HashSet<GroupId>();
-        for (String name : split(String.join(",", target.all("empty")))) {
-            mayBeEmpty.add(groupNamed(name));
-        }
-        var request = new Revival.Request(Set.copyOf(split(call.variable())), mayBeEmpty, call.flag("dry_run"));
+        var request = new Revival.Request(
+                Set.copyOf(split(call.variable())),
+                groupsIn(target, "empty"),
+                preferencesIn(target),
+                call.flag("dry_run"));
         Deadline deadline = Deadline.after(clock, WAIT);
         RevivalPlan plan = run(request, deadline);
         if (!request.isDryRun() && !plan.withoutCopy().isEmpty()) {
@@ -107,6 +113,8 @@ public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocat
 
     private static Plan describe(RevivalPlan plan, boolean isDryRun, List<ShardId> stillChecking) {
         List<Step> steps = plan.steps().stream()
+                .filter(step -> plan.choices().stream()
+                        .noneMatch(choice -> choice.group().equals(step.group())))
                 .sorted(Comparator.comparingInt(step -> step.group().value()))
                 .map(step -> new Step(
                         step.group().toString(),
@@ -128,7 +136,30 @@ public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocat
                                 plan.sources().anyMatch(copy::equals)))
                         .sorted(Comparator.comparing(DamagedCopy::group).thenComparing(DamagedCopy::node))
                         .toList(),
+                plan.choices().stream()
+                        .map(choice -> new Choice(choice.group().toString(), choice.describe()))
+                        .toList(),
                 print(stillChecking));
+    }
+
+    private static Map<GroupId, Preference> preferencesIn(RequestTarget target) throws RequestFailure {
+        var preferences = new HashMap<GroupId, Preference>();
+        groupsIn(target, "use_damaged").forEach(group -> preferences.put(group, Preference.DAMAGED));
+        for (GroupId group : groupsIn(target, "use_sound")) {
+            if (preferences.put(group, Preference.SOUND) != null) {
+                throw ErrorCode.INVALID_ARGUMENT.because(
+                        group + " can use its damaged copy or its sound one, but not both.");
+            }
+        }
+        return preferences;
+    }
+
+    private static Set<GroupId> groupsIn(RequestTarget target, String parameter) throws RequestFailure {
+        var named = new HashSet<GroupId>();
+        for (String name : split(String.join(",", target.all(parameter)))) {
+            named.add(groupNamed(name));
+        }
+        return named;
     }
 
     private static GroupId groupNamed(String name) throws RequestFailure {

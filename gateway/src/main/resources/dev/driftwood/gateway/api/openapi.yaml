@@ -967,12 +967,14 @@ paths:
       operationId: revive
       summary: Say that these nodes' disks are gone for good, and revive each shard that lost its majority from its last copy
       description: >-
-        Saved writes that the newest copy lacks are lost. It gets 503 while another storage node does not answer, and 409,
-        after reviving the rest, if some group has no copy left. It is safe to ask again.
+        Saved writes that the newest copy lacks are lost. It gets 503 while another storage node does not answer or a choice is open,
+        and 409, after reviving the rest, if some group has no copy left. It is safe to ask again.
       parameters:
         - {name: names, in: path, required: true, description: With commas between them, schema: {type: string}}
         - {name: dry_run, in: query, description: Only make the plan, schema: {type: boolean}}
         - {name: empty, in: query, description: "Groups that begin with nothing if no copy is left, with commas between them", schema: {type: string}}
+        - {$ref: "#/components/parameters/UseDamaged"}
+        - {$ref: "#/components/parameters/UseSound"}
       responses:
         "200": {$ref: "#/components/responses/Revival"}
         default: {$ref: "#/components/responses/Error"}
@@ -984,6 +986,8 @@ paths:
       parameters:
         - {name: dry_run, in: query, description: Only make the plan, schema: {type: boolean}}
         - {name: empty, in: query, description: "Groups that begin with nothing if no copy is left, with commas between them", schema: {type: string}}
+        - {$ref: "#/components/parameters/UseDamaged"}
+        - {$ref: "#/components/parameters/UseSound"}
       responses:
         "200": {$ref: "#/components/responses/Revival"}
         default: {$ref: "#/components/responses/Error"}
@@ -1107,6 +1111,8 @@ components:
     Since: {name: since, in: query, description: Only invocations that were sent from then on, schema: {type: string, format: date-time}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     From: {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
+    UseDamaged: {name: use_damaged, in: query, description: "Groups that take their newest copy though it is damaged, with commas between them", schema: {type: string}}
+    UseSound: {name: use_sound, in: query, description: "Groups that take an older copy if the newest is damaged, with commas between them", schema: {type: string}}
     FunctionName:
       name: name
       in: path
@@ -1140,7 +1146,7 @@ components:
           schema:
             type: object
             additionalProperties: false
-            required: [revived, steps, banned, without_copy, damaged, still_checking]
+            required: [revived, steps, banned, without_copy, damaged, choices, still_checking]
             properties:
               revived: {type: array, items: {type: string}}
               steps:
@@ -1169,7 +1175,17 @@ components:
                     node: {type: string}
                     folder: {type: string}
                     last_entry: {type: integer}
-                    is_used: {type: boolean, description: No sound copy could take its place}
+                    is_used: {type: boolean}
+              choices:
+                type: array
+                description: Groups whose newest copy is damaged. Nothing is revived until each is named to `use_damaged` or `use_sound`
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [group, copies]
+                  properties:
+                    group: {type: string}
+                    copies: {type: string, description: "Where the two copies are, and what each loses"}
     TriggerFailures:
       description: The failures in the shards that answered
       content:

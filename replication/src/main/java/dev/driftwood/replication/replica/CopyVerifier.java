@@ -22,7 +22,7 @@ final class CopyVerifier {
     private static final Logger log = LoggerFactory.getLogger(CopyVerifier.class);
 
     /** A revival of large shards may run out of time, and its repeat carries on where it was. */
-    static final Duration VERDICT_LIFE = Duration.ofMinutes(30);
+    private static final Duration VERDICT_LIFE = Duration.ofMinutes(30);
 
     /** A file keeps these when a fence gives it another name. */
     private record Identity(Object inode, FileTime modified) {}

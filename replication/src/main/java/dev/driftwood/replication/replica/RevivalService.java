@@ -24,7 +24,6 @@ import dev.driftwood.replication.wire.Restart;
 import dev.driftwood.replication.wire.RevivalRecord;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
-import dev.driftwood.replication.wire.Rows;
 import dev.driftwood.replication.witness.BanCheck;
 import dev.driftwood.replication.witness.WitnessProtocol;
 import java.io.IOException;
@@ -54,7 +53,6 @@ public final class RevivalService {
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final StoredCopies copies;
-    private final CopySalvage salvage;
     private final CopyVerifier verifier = new CopyVerifier();
     private final MonotonicClock clock;
 
@@ -71,7 +69,6 @@ public final class RevivalService {
         this.host = host;
         this.replicas = replicas;
         this.copies = new StoredCopies(host, replicas);
-        this.salvage = new CopySalvage(host, copies, clock);
         this.file = new ChecksummedFile(host.identity().dataDir().resolve("revival"), FORMAT);
         adopt(RevivalRecord.parseFrom(file.read().orElse(new byte[0])));
         file.mend();
@@ -84,7 +81,6 @@ public final class RevivalService {
     }
 
     public void serve() {
-        salvage.serve();
         host.transport().serve(Revival.ROLL_CALL, (call, _) -> answer(call));
         host.transport().serve(Revival.INVENTORY, (_, caller) -> {
             awaitCheckOfDisk(caller.deadline());
@@ -193,10 +189,6 @@ public final class RevivalService {
             throw new Refused("no witnesses vouch for this disk. `trust` it if it was not restored");
         }
         GroupId group = GroupId.of(order.getGroup());
-        Rows salvaged = order.hasSalvage()
-                ? salvage.valuesFor(order.getSalvage())
-                        .orElseThrow(() -> new NotApplied(order.getSource().getFolder() + " has lost more meanwhile"))
-                : Rows.getDefaultInstance();
         synchronized (replicas) {
             checkIsFor(order.getNode());
             checkIsLatest(order.getRevival());
@@ -204,7 +196,7 @@ public final class RevivalService {
                     "Reviving {} from {}, at an operator's word. Any later write is lost",
                     group,
                     order.hasSource() ? order.getSource().getFolder() : "nothing");
-            replicas.replacer().restart(group, folder -> copies.makeFirstState(order, salvaged, folder));
+            replicas.replacer().restart(group, folder -> copies.makeFirstState(order, folder));
         }
         return Empty.getDefaultInstance();
     }

@@ -11,10 +11,8 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.ratis.RevivalSteps;
 import dev.driftwood.replication.state.DamagedReplicaException;
-import dev.driftwood.replication.state.LostValues;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
-import dev.driftwood.replication.state.StateFolder;
 import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
@@ -23,7 +21,6 @@ import dev.driftwood.replication.wire.EntryId;
 import dev.driftwood.replication.wire.Family;
 import dev.driftwood.replication.wire.NodeInventory;
 import dev.driftwood.replication.wire.Restart;
-import dev.driftwood.replication.wire.Rows;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,9 +84,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     /** Makes the state with which the group begins its new epoch. The copy that it comes from is only read. */
-    void makeFirstState(Restart order, Rows salvaged, Path into) throws IOException, NotApplied {
+    void makeFirstState(Restart order, Path into) throws IOException, NotApplied {
         if (order.hasSource()) {
-            copy(order.getSource(), salvaged, order.getFamily(), into);
+            copy(order.getSource(), order.getFamily(), into);
         }
         try (var state = ReplicaDatabase.despiteDamage(GroupId.of(order.getGroup()), into, host.memory())) {
             state.restartWith(order.getFamily(), host.machines());
@@ -100,7 +97,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     /** Gives the folder the copy's state, as far as parity can mend it. Returns the copy's log. */
-    RevivalSteps.Log linkState(CopyEntry source, Path into) throws IOException, NotApplied {
+    private RevivalSteps.Log linkState(CopyEntry source, Path into) throws IOException, NotApplied {
         GroupId from = GroupId.of(source.getGroup());
         RevivalSteps.Log entries;
         if (source.getIsCurrent()) {
@@ -117,12 +114,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     /** Gives the folder the state that the copy's whole log leads to. */
-    void copy(CopyEntry source, Rows salvaged, Family family, Path into) throws IOException, NotApplied {
+    private void copy(CopyEntry source, Family family, Path into) throws IOException, NotApplied {
         GroupId from = GroupId.of(source.getGroup());
         RevivalSteps.Log entries = linkState(source, into);
-        if (salvaged.getRowsCount() > 0) {
-            new LostValues(new StateFolder(from, into, host.memory())).replace(salvaged);
-        }
         try (var state = ReplicaDatabase.despiteDamage(from, into, host.memory())) {
             var first = new KeyHash(new SplitState(family).range().first());
             RevivalSteps.applyLogTo(state, entries, first, host.machines());

@@ -26,7 +26,6 @@ import dev.driftwood.replication.wire.Restart;
 import dev.driftwood.replication.wire.RevivalRecord;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
-import dev.driftwood.replication.wire.Salvage;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -41,7 +40,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * An operator's last resort, for groups that cannot go on: each begins a new {@link RecoveryEpoch} from the newest copy
@@ -51,7 +49,8 @@ import java.util.stream.Stream;
  * <pre>
  * 1. Attendance   every storage node answers, or is named by the operator
  * 2. Survey       each lists every copy that it has, and the RevivalPlanner picks from them. Each
- *                 pick is read against its checksums, and the plan is made again if one is damaged
+ *                 pick is read against its checksums, and the plan is made again if one is damaged.
+ *                 Only the operator chooses between a damaged copy and an older, sound one
  * 3. Fence        each saves the epoch and the ban, and sets its replicas of those groups aside
  * 4. Restart      the plan is made again from what the fences found, and each heir takes up its copy
  * </pre>
@@ -68,8 +67,6 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
             Rpc.of("revival.inventory", TrafficClass.CONTROL, Empty.parser(), NodeInventory.parser());
     public static final Rpc<CopyEntry, BoolValue> VERIFY =
             Rpc.of("revival.verify", TrafficClass.CONTROL, CopyEntry.parser(), BoolValue.parser());
-    public static final Rpc<Salvage, BoolValue> SALVAGE =
-            Rpc.of("revival.salvage", TrafficClass.CONTROL, Salvage.parser(), BoolValue.parser());
     public static final Rpc<Fence, NodeInventory> FENCE =
             Rpc.of("revival.fence", TrafficClass.CONTROL, Fence.parser(), NodeInventory.parser());
     public static final Rpc<Restart, Empty> RESTART =
@@ -78,16 +75,23 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
     /**
      * @param goneForGood the names of the members whose disks are lost
      * @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left
+     * @param preferences which copy to take of each group that has a {@link RevivalPlan.Choice}
      * @param isDryRun only the plan is wanted
      */
-    public record Request(Set<String> goneForGood, Set<GroupId> mayBeEmpty, boolean isDryRun) {}
+    public record Request(
+            Set<String> goneForGood,
+            Set<GroupId> mayBeEmpty,
+            Map<GroupId, RevivalPlan.Preference> preferences,
+            boolean isDryRun) {}
 
     /** See {@link dev.driftwood.replication.Groups#revive}. */
     public RevivalPlan run(Request request, Deadline deadline) throws NotApplied, OutcomeUnknown {
         RevivalParticipants attendance = RevivalParticipants.take(transport, maps, request.goneForGood(), deadline);
         RevivalSurvey survey = survey(attendance, INVENTORY, _ -> Empty.getDefaultInstance(), deadline);
-        RevivalPlan plan =
-                verifiedPlan(survey, survey.nextEpoch(time.instant()), attendance, request.mayBeEmpty(), deadline);
+        RevivalPlan plan = verifiedPlan(survey, survey.nextEpoch(time.instant()), attendance, request, deadline);
+        if (!plan.choices().isEmpty()) {
+            return plan;
+        }
         List<NodeId> untrusted = plan.steps().stream()
                 .map(RevivalPlan.Step::heir)
                 .filter(heir -> !isExcused(heir, survey, plan))
@@ -99,17 +103,18 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                             + " `trust` any that was not restored. Stop any that was, and name it too");
         }
         try {
-            return request.isDryRun() ? plan : apply(plan, survey, attendance, request.mayBeEmpty(), deadline);
+            return request.isDryRun() ? plan : apply(plan, survey, attendance, request, deadline);
         } catch (NotApplied e) {
             throw new OutcomeUnknown(String.valueOf(e.getMessage()));
         }
     }
 
+    /** Only a dry run gets a plan that has choices. */
     private RevivalPlan verifiedPlan(
             RevivalSurvey survey,
             RecoveryEpoch epoch,
             RevivalParticipants attendance,
-            Set<GroupId> mayBeEmpty,
+            Request request,
             Deadline deadline)
             throws NotApplied {
         var checked = new HashSet<GroupCopy>();
@@ -119,55 +124,28 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                         .getValue()
                 ? Optional.empty()
                 : Optional.of(copy);
-        var beyondSalvage = new HashSet<GroupCopy>();
         while (true) {
-            RevivalPlan plan =
-                    RevivalPlanner.plan(survey, epoch, attendance.banned(), mayBeEmpty, damaged, beyondSalvage);
-            List<GroupCopy> unchecked = Stream.concat(
-                            plan.sources(), plan.steps().stream().flatMap(step -> step.donor().stream()))
+            RevivalPlan plan = RevivalPlanner.plan(
+                    survey, epoch, attendance.banned(), request.mayBeEmpty(), damaged, request.preferences());
+            List<GroupCopy> unchecked = plan.sources()
                     .distinct()
                     .filter(copy -> !checked.contains(copy))
                     .toList();
-            if (unchecked.isEmpty() && !beyondSalvage.addAll(findBeyondSalvage(plan, attendance, deadline))) {
-                return plan;
+            if (unchecked.isEmpty()) {
+                if (request.isDryRun() || plan.choices().isEmpty()) {
+                    return plan;
+                }
+                throw new NotApplied(plan.choices().stream()
+                                .map(RevivalPlan.Choice::describe)
+                                .collect(joining(". ")) + ". Name each such group to --use-damaged or to --use-sound");
             }
             askAll(unchecked, findDamage, GroupCopy::holder, deadline).forEach(found -> found.ifPresent(damaged::add));
             checked.addAll(unchecked);
         }
     }
 
-    private List<GroupCopy> findBeyondSalvage(RevivalPlan plan, RevivalParticipants attendance, Deadline deadline)
-            throws NotApplied {
-        ParallelPeerQuery.Question<RevivalPlan.Step, Optional<GroupCopy>> question = step -> {
-            Optional<Salvage> salvage = salvageFor(step, attendance);
-            return salvage.isEmpty()
-                            || transport
-                                    .call(attendance.addressOf(step.heir()), SALVAGE, salvage.get(), deadline)
-                                    .getValue()
-                    ? Optional.empty()
-                    : step.source();
-        };
-        return askAll(plan.steps(), question, RevivalPlan.Step::heir, deadline).stream()
-                .flatMap(Optional::stream)
-                .toList();
-    }
-
-    private static Optional<Salvage> salvageFor(RevivalPlan.Step step, RevivalParticipants attendance) {
-        return step.donor()
-                .map(donor -> Salvage.newBuilder()
-                        .setDamaged(step.source().orElseThrow().entry())
-                        .setFamily(step.family())
-                        .setDonor(donor.entry())
-                        .setDonorAddress(attendance.addressOf(donor.holder()).toString())
-                        .build());
-    }
-
     private RevivalPlan apply(
-            RevivalPlan first,
-            RevivalSurvey before,
-            RevivalParticipants attendance,
-            Set<GroupId> mayBeEmpty,
-            Deadline deadline)
+            RevivalPlan first, RevivalSurvey before, RevivalParticipants attendance, Request request, Deadline deadline)
             throws NotApplied {
         RevivalRecord revival = RevivalRecord.newBuilder()
                 .setEpoch(first.steps().isEmpty() ? 0 : first.epoch().number())
@@ -189,7 +167,7 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                             .build(),
                     deadline);
             // A group that could still go on may have written, or split, until its fence.
-            plan = fenced.isEmpty() ? first : verifiedPlan(after, first.epoch(), attendance, mayBeEmpty, deadline);
+            plan = fenced.isEmpty() ? first : verifiedPlan(after, first.epoch(), attendance, request, deadline);
         } while (!plan.revived().stream().allMatch(group -> fenced.contains(group.value())));
         for (List<RevivalPlan.Step> round : plan.steps().stream()
                 .collect(groupingBy(RevivalPlan.Step::round, TreeMap::new, Collectors.toList()))
@@ -231,7 +209,6 @@ public record Revival(Transport transport, MapCache maps, InstantSource time) {
                 .setGroup(step.group().value())
                 .setFamily(step.family());
         step.source().map(GroupCopy::entry).ifPresent(order::setSource);
-        salvageFor(step, attendance).ifPresent(order::setSalvage);
         return transport.call(attendance.addressOf(step.heir()), RESTART, order.build(), deadline);
     }
 

@@ -16,44 +16,59 @@ import java.util.stream.Stream;
  * @param banned the members that may never take part again, once any step is taken
  * @param steps in the order in which they are taken
  * @param withoutCopy groups that cannot go on, and stay down because no node has anything of them
- * @param damaged copies that failed their check. One is a source only if it has a donor, or its epoch has no sound copy
+ * @param damaged copies that failed their check
+ * @param choices what the operator must decide before any step is taken
  */
 public record RevivalPlan(
-        RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy, Set<GroupCopy> damaged) {
+        RecoveryEpoch epoch,
+        Set<NodeId> banned,
+        List<Step> steps,
+        List<GroupId> withoutCopy,
+        Set<GroupCopy> damaged,
+        List<Choice> choices) {
+    /** The newest copy of a group is damaged, and the newest sound one is older. Either loses something that the other has. */
+    public record Choice(GroupId group, GroupCopy damaged, GroupCopy sound) {
+        /** In words, for an operator. */
+        public String describe() {
+            return "%s: on %s, %s is damaged, and loses %s. On %s, %s is sound but older, and loses %s"
+                    .formatted(
+                            group,
+                            damaged.holder().name(),
+                            damaged.entry().getFolder(),
+                            lossOf(group, damaged, true),
+                            sound.holder().name(),
+                            sound.entry().getFolder(),
+                            lossOf(group, sound, false));
+        }
+    }
+
+    /** Which copy of a {@link Choice} the operator has named. */
+    public enum Preference {
+        DAMAGED,
+        SOUND
+    }
+
     /**
      * One group begins the new epoch, with {@code heir} as its only voter.
      *
      * @param source one of the heir's copies, of this group or of an ancestor. Without one it begins empty
-     * @param donor an older, sound copy that gives a damaged source its lost values back
      * @param family its range and its children
      * @param round steps of one round may be taken at once
      */
-    public record Step(
-            GroupId group,
-            NodeId heir,
-            Optional<GroupCopy> source,
-            Optional<GroupCopy> donor,
-            Family family,
-            int round) {
-        /** In words, for an operator. */
-        public String loss() {
-            return source.map(copy -> copy.group().equals(group)
-                            ? "any write after entry " + copy.end().index()
-                            : "every write since it was split off " + copy.group())
-                    .orElse("everything");
-        }
-    }
+    public record Step(GroupId group, NodeId heir, Optional<GroupCopy> source, Family family, int round) {}
 
     /** In words, for an operator. */
     public String lossOf(Step step) {
-        if (step.donor().isPresent()) {
-            return step.loss() + ", and damaged objects that are newer than the copy on "
-                    + step.donor().get().holder().name();
-        }
-        return step.loss()
-                + (step.source().filter(damaged::contains).isPresent()
-                        ? ", its damaged rows, and any write that needs those"
-                        : "");
+        return step.source()
+                .map(copy -> lossOf(step.group(), copy, damaged.contains(copy)))
+                .orElse("everything");
+    }
+
+    private static String lossOf(GroupId group, GroupCopy copy, boolean isDamaged) {
+        String later = copy.group().equals(group)
+                ? "any write after entry " + copy.end().index()
+                : "every write since it was split off " + copy.group();
+        return isDamaged ? later + ", its damaged rows, and any write that needs those" : later;
     }
 
     public Stream<GroupCopy> sources() {

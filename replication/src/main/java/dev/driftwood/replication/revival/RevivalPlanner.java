@@ -49,20 +49,21 @@ final class RevivalPlanner {
     private final RecoveryEpoch epoch;
     private final Set<GroupId> mayBeEmpty;
     private final Set<GroupCopy> damaged;
-    private final Set<GroupCopy> beyondSalvage;
+    private final Map<GroupId, RevivalPlan.Preference> preferences;
     private final NavigableMap<Long, ShardId> mapped = new TreeMap<>();
     private final NavigableSet<Long> boundaries = new TreeSet<>();
     private final Map<GroupId, RevivalPlan.Step> steps = new LinkedHashMap<>();
     private final List<GroupId> withoutCopy = new ArrayList<>();
+    private final Map<GroupId, RevivalPlan.Choice> choices = new LinkedHashMap<>();
 
     private RevivalPlanner(
             RevivalSurvey survey,
             RecoveryEpoch epoch,
             Set<GroupId> mayBeEmpty,
             Set<GroupCopy> damaged,
-            Set<GroupCopy> beyondSalvage) {
+            Map<GroupId, RevivalPlan.Preference> preferences) {
         this.damaged = damaged;
-        this.beyondSalvage = beyondSalvage;
+        this.preferences = preferences;
         this.survey = survey;
         this.map = survey.map();
         this.epoch = epoch;
@@ -74,7 +75,7 @@ final class RevivalPlanner {
 
     /**
      * @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left
-     * @param beyondSalvage the damaged copies that an older one cannot make up for
+     * @param preferences the operator's answers to the choices of an earlier plan
      */
     static RevivalPlan plan(
             RevivalSurvey survey,
@@ -82,13 +83,19 @@ final class RevivalPlanner {
             Set<NodeId> banned,
             Set<GroupId> mayBeEmpty,
             Set<GroupCopy> damaged,
-            Set<GroupCopy> beyondSalvage) {
-        var planner = new RevivalPlanner(survey, epoch, mayBeEmpty, damaged, beyondSalvage);
+            Map<GroupId, RevivalPlan.Preference> preferences) {
+        var planner = new RevivalPlanner(survey, epoch, mayBeEmpty, damaged, preferences);
         planner.visitAll();
         List<RevivalPlan.Step> ordered = planner.steps.values().stream()
                 .sorted(Comparator.comparingInt(RevivalPlan.Step::round))
                 .toList();
-        return new RevivalPlan(epoch, banned, ordered, List.copyOf(planner.withoutCopy), Set.copyOf(damaged));
+        return new RevivalPlan(
+                epoch,
+                banned,
+                ordered,
+                List.copyOf(planner.withoutCopy),
+                Set.copyOf(damaged),
+                List.copyOf(planner.choices.values()));
     }
 
     private void visitAll() {
@@ -155,23 +162,29 @@ final class RevivalPlanner {
 
     private void revive(GroupId group, Stream<GroupCopy> copies, Family family, int round) {
         List<GroupCopy> ranked = copies.sorted(byMeritFor(group).reversed()).toList();
-        // A later epoch has given up all that it did not begin with.
-        Optional<GroupCopy> sound = ranked.stream()
-                .filter(copy -> copy.epoch() == ranked.getFirst().epoch() && !damaged.contains(copy))
-                .findFirst();
-        Optional<GroupCopy> salvaged = sound.flatMap(older -> ranked.stream()
-                .takeWhile(copy -> BY_AGE.compare(copy, older) > 0)
-                .filter(copy -> !beyondSalvage.contains(copy))
-                .findFirst());
-        Optional<GroupCopy> newest =
-                salvaged.or(() -> sound).or(() -> ranked.stream().findFirst());
-        newest.map(GroupCopy::holder)
+        Optional<GroupCopy> source = ranked.isEmpty() ? Optional.empty() : Optional.of(pick(group, ranked));
+        source.map(GroupCopy::holder)
                 .or(() -> mayBeEmpty.contains(group) ? anyStorageNode(group) : Optional.empty())
                 .ifPresentOrElse(
-                        heir -> steps.put(
-                                group,
-                                new RevivalPlan.Step(group, heir, newest, salvaged.flatMap(_ -> sound), family, round)),
+                        heir -> steps.put(group, new RevivalPlan.Step(group, heir, source, family, round)),
                         () -> withoutCopy.add(group));
+    }
+
+    /** While a choice is open, the sound copy stands in the plan, so that it is checked before it is offered. */
+    private GroupCopy pick(GroupId group, List<GroupCopy> ranked) {
+        GroupCopy newest = ranked.getFirst();
+        // A later epoch has given up all that it did not begin with.
+        GroupCopy sound = ranked.stream()
+                .filter(copy -> copy.epoch() == newest.epoch() && !damaged.contains(copy))
+                .findFirst()
+                .orElse(newest);
+        if (BY_AGE.compare(sound, newest) == 0) {
+            return sound;
+        }
+        if (!preferences.containsKey(group)) {
+            choices.put(group, new RevivalPlan.Choice(group, newest, sound));
+        }
+        return preferences.get(group) == RevivalPlan.Preference.DAMAGED ? newest : sound;
     }
 
     /** Of copies with the same log, a voter's disk is sure to have the files. */

@@ -90,10 +90,10 @@ class RevivalSimulationTest {
         RevivalSurvey survey = cluster.survey(cluster.disks.keySet());
         RecoveryEpoch epoch = survey.nextEpoch(NOW);
         cluster.disks.values().forEach(disk -> assertThat(epoch.number()).isGreaterThan(disk.epoch));
-        RevivalPlan cautious = RevivalPlanner.plan(survey, epoch, Set.of(), Set.of(), Set.of(), Set.of());
+        RevivalPlan cautious = RevivalPlanner.plan(survey, epoch, Set.of(), Set.of(), Set.of(), Map.of());
         assertThat(cautious.steps()).allMatch(step -> step.source().isPresent());
         Set<GroupId> mayBeEmpty = Set.copyOf(cautious.withoutCopy());
-        List<GroupId> planned = RevivalPlanner.plan(survey, epoch, Set.of(), mayBeEmpty, Set.of(), Set.of())
+        List<GroupId> planned = RevivalPlanner.plan(survey, epoch, Set.of(), mayBeEmpty, Set.of(), Map.of())
                 .revived();
         assertThat(planned)
                 .as("the groups that are revived")
@@ -107,7 +107,7 @@ class RevivalSimulationTest {
             planned.forEach(group -> fence(disk, (ShardId) group, epoch));
         }
         RevivalPlan plan = RevivalPlanner.plan(
-                cluster.survey(cluster.disks.keySet()), epoch, Set.of(), mayBeEmpty, Set.of(), Set.of());
+                cluster.survey(cluster.disks.keySet()), epoch, Set.of(), mayBeEmpty, Set.of(), Map.of());
         assertThat(plan.revived()).as("the plan after the fences").isEqualTo(planned);
         Map<GroupId, Optional<Copy>> copies = new HashMap<>();
         plan.steps().forEach(step -> copies.put(step.group(), step.source().map(cluster::find)));

@@ -27,7 +27,6 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -178,11 +177,6 @@ public final class ObjectMachine implements ReplicatedMachine {
                         .toByteString();
             case KIND_NOT_SET -> throw new IllegalArgumentException("a query from a newer version");
         };
-    }
-
-    @Override
-    public Optional<List<ByteString>> keysIdentifying(ByteString key, TableView table) {
-        return ContentIdentity.of(key, table);
     }
 
     @Override
