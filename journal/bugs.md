@@ -750,6 +750,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [1247](1247-a-false-list-of-fragments-got-a-clip-refused.md) | A whole MP4 whose sound begins late was called truncated |
 | [1330](1330-chained-opus-was-decoded-with-the-first-header.md) | Every Opus stream of a chain was decoded with the first one's header |
 | [1331](1331-an-animation-did-not-declare-its-alpha.md) | An animated WebP did not say that it is transparent |
+| [3500](3500-derived-heif-pictures-were-refused.md) | Derived HEIF pictures were refused |
 
 ## The checks themselves
 

@@ -2,7 +2,7 @@
 //   meta  pitm  the id of the primary item
 //         iinf  infe: the id and type of each item
 //         iloc  where the data of each item is, in the file or in idat
-//         iref  dimg: from a grid to its tiles; auxl: from an alpha plane to its picture
+//         iref  dimg: from a derived picture to its inputs; auxl: from an alpha plane to its picture
 //         iprp  ipco: all properties; ipma: which of them each item has
 
 #include "picture/heif_file.h"
@@ -11,6 +11,7 @@
 
 #include "io/bytes.h"
 #include "picture/framing.h"
+#include "picture/heif_identity.h"
 #include "picture/heif_sequence.h"
 
 enum { MAX_BRANDS = 16, MAX_ITEMS = 4096, MAX_PROPERTIES = 4096, MAX_ITEM_BYTES = 128 << 20 };
@@ -40,9 +41,19 @@ static heif_item *find(const heif_file *self, uint32_t id) {
   return bsearch(&(heif_item){.id = id}, self->items, self->count, sizeof(heif_item), by_id);
 }
 
+const heif_item *heif_take_input(const heif_file *self, const heif_item *item, heif_bytes *ids) {
+  return ids->at < ids->end ? find(self, heif_take(ids, item->input_id_bytes)) : NULL;
+}
+
+void heif_take_colours(heif_item *input, const heif_item *derived) {
+  if (derived->profile.at != NULL) input->profile = derived->profile;
+  if (derived->code_points.at != NULL) input->code_points = derived->code_points;
+  input->peak = peak_light_or(derived->peak, input->peak);
+}
+
 heif_item heif_item_new(const reader *source) {
   heif_bytes none = {NULL, NULL, source};
-  return (heif_item){.location = none, .tiles = none, .configuration = none, .profile = none, .code_points = none};
+  return (heif_item){.location = none, .inputs = none, .configuration = none, .profile = none, .code_points = none};
 }
 
 static void read_items(heif_file *self, heif_bytes list) {
@@ -117,7 +128,7 @@ static void read_references(heif_file *self, heif_bytes references) {
     uint64_t count = heif_take(&reference.contents, 2);
     heif_bytes to = heif_take_bytes(&reference.contents, count * id_bytes);
     if (from == NULL || count == 0) continue;
-    if (heif_is(&reference, "dimg")) from->tiles = to, from->tile_id_bytes = id_bytes;
+    if (heif_is(&reference, "dimg")) from->inputs = to, from->input_id_bytes = id_bytes;
     while (heif_is(&reference, "auxl") && from->is_alpha && to.at < to.end) {
       heif_item *colours = find(self, heif_take(&to, id_bytes));
       if (colours != NULL) colours->alpha = from;
@@ -244,9 +255,13 @@ static void read_index(heif_file *self) {
   read_locations(self, heif_child(index, "iloc"));
   read_properties(self, heif_child(index, "iprp"));
   read_references(self, heif_child(index, "iref"));
+  heif_resolve_identities(self);
   heif_bytes primary = heif_child(index, "pitm");
   self->primary = find(self, heif_take(&primary, heif_take_version(&primary) == 0 ? 2 : 4));
   if (self->primary == NULL) heif_fail(self->source, "it has no primary picture");
+  // This is a picture with its gain map applied, and gain maps are ignored.
+  heif_bytes ids = self->primary->inputs;
+  if (strcmp(self->primary->type, "tmap") == 0) self->primary = heif_take_input(self, self->primary, &ids) ?: self->primary;
 }
 
 heif_file heif_open(reader *source, bool wants_motion) {
@@ -261,17 +276,29 @@ void heif_close(heif_file *self) {
   buffer_free(&self->index);
 }
 
-picture_header heif_header(const heif_file *self) {
+// An overlay's ground has its alpha in bytes 8 and 9.
+static bool has_clear_ground(heif_file *self, const heif_item *overlay) {
+  buffer data = {0};
+  heif_read_item(self, overlay, &data);
+  bool is_clear = data.length > 8 && data.bytes[8] != UINT8_MAX;
+  buffer_free(&data);
+  return is_clear;
+}
+
+picture_header heif_header(heif_file *self) {
   const heif_item *primary = self->primary;
   picture_header header = {"heic", primary->shown_width, primary->shown_height, primary->orientation,
                            .pixel_shape = primary->pixel_shape, .frames = primary->sample_count, .plays = self->plays};
   for (int i = 0; i < primary->sample_count; i++) header.duration_ms += primary->samples[i].duration_ms;
-  heif_bytes tiles = primary->tiles;
-  for (const heif_item *item = primary; item != NULL;) {
-    if (strcmp(item->type, "av01") == 0) header.format = "avif";
-    header.has_alpha |= item->alpha != NULL;
-    item = tiles.at < tiles.end ? find(self, heif_take(&tiles, primary->tile_id_bytes)) : NULL;
+  const heif_item *coded = primary;
+  for (int depth = 0; depth < HEIF_MAX_DEPTH; depth++) {
+    heif_bytes ids = coded->inputs;
+    coded = heif_take_input(self, coded, &ids) ?: coded;
   }
+  if (strcmp(coded->type, "av01") == 0) header.format = "avif";
+  heif_bytes ids = primary->inputs;
+  for (const heif_item *item = primary; item != NULL; item = heif_take_input(self, primary, &ids)) header.has_alpha |= item->alpha != NULL;
+  if (strcmp(primary->type, "iovl") == 0) header.has_alpha = primary->alpha != NULL || has_clear_ground(self, primary);
   return header;
 }
 
@@ -295,11 +322,9 @@ heif_grid heif_grid_of(heif_file *self, const heif_item *item) {
     buffer_free(&data);
   }
   grid.tiles = allocate(grid.rows * grid.columns, sizeof *grid.tiles);
-  heif_bytes ids = item->tiles;
+  heif_bytes ids = item->inputs;
   for (int i = 0; i < grid.rows * grid.columns; i++) {
-    const heif_item *tile = grid.tiles[i] = !is_grid           ? item
-                                            : ids.at < ids.end ? find(self, heif_take(&ids, item->tile_id_bytes))
-                                                               : NULL;
+    const heif_item *tile = grid.tiles[i] = is_grid ? heif_take_input(self, item, &ids) : item;
     if (tile == NULL) heif_fail(self->source, "a tile is missing");
     if (tile->unknown_essential[0] != '\0' || item->unknown_essential[0] != '\0') {
       heif_fail(self->source, "it has an essential property that is unknown");

@@ -6,6 +6,7 @@
 #include "picture/decoding.h"
 #include "picture/heif_alpha.h"
 #include "picture/heif_deep.h"
+#include "picture/heif_layers.h"
 
 // Up to this scale, shrinking hides the edges of blocks as well as the codec's own filters would.
 static const double SCALE_THAT_HIDES_BLOCKS = 1 / 3.0;
@@ -245,30 +246,47 @@ static tile_shrinking shrinking_for(demand wanted) {
   return scale <= SCALE_OF_HALVING && round(side) <= MAX_HALVED_SIDE ? SHRINKS_BY_HALF : SHRINKS_LITTLE;
 }
 
-void heif_load(reader *source, decoding *decoding) {
-  heif_file file = heif_open(source, decoding_wants_motion(decoding));
-  picture_header header = heif_header(&file);
+// Returns the duration of the last frame, which it does not end.
+static int push_tiles(heif_file *file, decoding *decoding) {
+  picture_header header = heif_header(file);
   decoding_start(decoding, &header, header.has_alpha ? MAX_HELD_PIXELS : MAX_STREAMED_PIXELS);
   demand wanted = decoding_demand(decoding, 0);
   picture alpha = {0};
-  band band = band_open(&file, &alpha, wanted, header.frames > 1 ? SHRINKS_LITTLE : shrinking_for(wanted));
-  if (header.has_alpha) alpha = picture_new(file.primary->width, file.primary->height, GREY);
+  band band = band_open(file, &alpha, wanted, header.frames > 1 ? SHRINKS_LITTLE : shrinking_for(wanted));
+  if (header.has_alpha) alpha = picture_new(file->primary->width, file->primary->height, GREY);
 
-  tile_decoder *alpha_decoder = tile_decoder_new(&file, SHRINKS_LITTLE);
+  tile_decoder *alpha_decoder = tile_decoder_new(file, SHRINKS_LITTLE);
   int duration_ms = 0;
   for (int frame = 0;; frame++) {
     bool is_last = frame + 1 >= header.frames;
-    if (header.has_alpha) heif_decode_alpha(&file, alpha_decoder, &alpha);
+    if (header.has_alpha) heif_decode_alpha(file, alpha_decoder, &alpha);
     // The decoders may be large, so each is freed as soon as it can be: this one before the colours are decoded, and
     // that of the colours before the last frame is encoded.
     if (is_last) tile_decoder_free(alpha_decoder), alpha_decoder = NULL;
     push_frame(&band, decoding);
-    if (header.frames > 0) duration_ms = file.primary->samples[frame].duration_ms;
+    if (header.frames > 0) duration_ms = file->primary->samples[frame].duration_ms;
     if (is_last || !decoding_end_frame(decoding, duration_ms)) break;
   }
   tile_decoder_free(alpha_decoder);
   picture_free(&alpha);
   band_close(&band);
+  return duration_ms;
+}
+
+static void load_primary(heif_file *file, decoding *decoding) {
+  const heif_item *item = file->primary;
+  if (!heif_has_layers(file, item)) return (void)decoding_end_frame(decoding, push_tiles(file, decoding));
+  picture_header header = heif_header(file);
+  decoding_start(decoding, &header, MAX_HELD_PIXELS);
+  picture canvas = heif_draw_layers(file, load_primary);
+  decoding_expect_rows(decoding, RGBA, (sample_grid){item->width, item->height, 1, 1, -item->left, -item->top});
+  for (int y = 0; y < canvas.height; y++) decoding_push(decoding, 0, picture_row(&canvas, y));
+  picture_free(&canvas);
+  decoding_end_frame(decoding, 0);
+}
+
+void heif_load(reader *source, decoding *decoding) {
+  heif_file file = heif_open(source, decoding_wants_motion(decoding));
+  load_primary(&file, decoding);
   heif_close(&file);
-  decoding_end_frame(decoding, duration_ms);
 }

@@ -25,7 +25,6 @@ struct tile_decoder {
   heif_file *file;
   tile_shrinking shrinking;
   buffer data;
-  int64_t bytes_decoded;
   int next_sample;
 
   AVCodecContext *hevc;
@@ -74,9 +73,9 @@ static void read_next_data(tile_decoder *self, const heif_item *item) {
   } else {
     heif_read_item(self->file, item, &self->data);
   }
-  self->bytes_decoded += self->data.length;
+  self->file->bytes_decoded += self->data.length;
   if (self->data.length == 0) heif_fail(source, "a tile is empty");
-  if (self->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
+  if (self->file->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
     dw_fail("too_large", "%s is too large: its tiles name the same bytes again and again", source->key);
   }
 }

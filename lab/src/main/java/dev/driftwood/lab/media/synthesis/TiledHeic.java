@@ -1,11 +1,15 @@
 package dev.driftwood.lab.media.synthesis;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static dev.driftwood.lab.media.synthesis.Boxes.ascii;
+import static dev.driftwood.lab.media.synthesis.Boxes.box;
+import static dev.driftwood.lab.media.synthesis.Boxes.bytes;
+import static dev.driftwood.lab.media.synthesis.Boxes.contentsOf;
+import static dev.driftwood.lab.media.synthesis.Boxes.ints;
+import static dev.driftwood.lab.media.synthesis.Boxes.join;
+import static dev.driftwood.lab.media.synthesis.Boxes.shorts;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -130,45 +134,5 @@ public final class TiledHeic {
                 box("iref", ints(0), box("dimg", references), alphaReferences),
                 box("iprp", properties, box("ipma", associations)),
                 box("iloc", locations));
-    }
-
-    private static byte[] contentsOf(byte[] file, String type) {
-        int at = new String(file, ISO_8859_1).indexOf(type);
-        return Arrays.copyOfRange(file, at + 4, at - 4 + ByteBuffer.wrap(file).getInt(at - 4));
-    }
-
-    private static byte[] box(String type, byte[]... parts) {
-        byte[] contents = join(parts);
-        return join(ints(8 + contents.length), ascii(type), contents);
-    }
-
-    private static byte[] join(byte[]... parts) {
-        var joined = new ByteArrayOutputStream();
-        Arrays.stream(parts).forEach(joined::writeBytes);
-        return joined.toByteArray();
-    }
-
-    private static byte[] bytes(int... values) {
-        return numbers(1, values);
-    }
-
-    private static byte[] shorts(int... values) {
-        return numbers(2, values);
-    }
-
-    private static byte[] ints(int... values) {
-        return numbers(4, values);
-    }
-
-    private static byte[] numbers(int size, int... values) {
-        var written = new ByteArrayOutputStream();
-        for (int value : values) {
-            written.write(ByteBuffer.allocate(4).putInt(value).array(), 4 - size, size);
-        }
-        return written.toByteArray();
-    }
-
-    private static byte[] ascii(String text) {
-        return text.getBytes(ISO_8859_1);
     }
 }
