@@ -781,5 +781,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3260](3260-a-walk-and-a-match-took-one-write.md) | A walk and a match both took one write |
 | [3220](3220-a-mount-point-was-taken-for-a-new-disk.md) | A mount point was taken for a new disk |
 | [3221](3221-a-revival-chose-between-two-losses.md) | A revival chose between two losses |
+| [3261](3261-a-deleted-photo-got-a-new-size.md) | A deleted photo got a new size |
 
 There is no entry 34. It was merged into 32. Other numbers were never used.

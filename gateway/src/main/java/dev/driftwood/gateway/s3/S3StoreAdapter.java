@@ -155,6 +155,7 @@ record S3StoreAdapter(
                 throw switch (reason) {
                     case NO_SUCH_BUCKET -> noSuchBucket(name.bucket());
                     case TOO_LARGE -> tooLarge();
+                    case OBJECT_DELETED -> noSuchKey(name);
                 };
             case WriteResult.Barred _ -> throw MultipartStaging.noSuchUpload();
             case WriteResult.Forgotten _ ->

@@ -23,7 +23,7 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
 
     CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
-        attempt.turns().takeForCommit(withRivalsFirst(commits), store);
+        attempt.turns().takeForCommit(DeletionCheck.of(attempt, commits).addTo(withRivalsFirst(commits)), store);
         CommitOutcome decision = commits.stream()
                                 .anyMatch(commit -> commit.content().isPresent())
                         && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)

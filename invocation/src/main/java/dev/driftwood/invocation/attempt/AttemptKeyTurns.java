@@ -345,8 +345,9 @@ final class AttemptKeyTurns {
                         Stream.of(lost),
                         commits.stream().filter(AttemptKeyTurns::isCheckedWrite).map(KeyCommit::key))
                 .toList());
-        state.setChecksEveryKey(
-                commits.stream().anyMatch(commit -> commit.content().isEmpty()));
+        state.setChecksEveryKey(commits.stream()
+                .anyMatch(commit ->
+                        commit.content().isEmpty() && commit.expected().isPresent()));
     }
 
     /** Its next run queues for these keys, and as far as there is room, for those that it holds or has queued for. */

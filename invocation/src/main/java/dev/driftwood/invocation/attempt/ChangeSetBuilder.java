@@ -21,10 +21,11 @@ final class ChangeSetBuilder {
     private ChangeSetBuilder() {}
 
     static ChangeSet of(Attempt attempt, List<KeyCommit> commits, StoreEffects store) {
+        DeletionCheck check = DeletionCheck.of(attempt, commits);
         return new ChangeSet(
-                commits.stream()
+                check.addTo(commits).stream()
                         .flatMap(commit ->
-                                StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit)).stream())
+                                StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit, check)).stream())
                         .toList(),
                 new AttemptInputs(attempt, commits, store),
                 attempt.request().getOrigin().getCausesList(),
@@ -32,13 +33,19 @@ final class ChangeSetBuilder {
                 attempt.turns().inLine());
     }
 
-    private static Change changeOf(ObjectName name, KeyCommit commit) {
+    private static Change changeOf(ObjectName name, KeyCommit commit, DeletionCheck check) {
         KeyEdit edit = commit.content().map(content -> editOf(name, content)).orElseGet(KeyEdit.None::new);
         Optional<Change.MetadataSource> kept = commit.content()
                 .filter(Content::hasKept)
                 .map(Content::getKept)
                 .map(from -> new Change.MetadataSource(ObjectName.parse(from.getOfKey()), from.getHasSameBytes()));
-        return new Change(name, commit.expected().map(ChangeSetBuilder::stampOf), edit, commit.version(), kept);
+        return new Change(
+                name,
+                commit.expected().map(ChangeSetBuilder::stampOf),
+                edit,
+                commit.version(),
+                kept,
+                check.versionAt(commit.key()));
     }
 
     static KeyStamp stampOf(StoredKey found) {

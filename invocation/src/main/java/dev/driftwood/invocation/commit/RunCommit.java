@@ -10,6 +10,7 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.home.TriggerDeliveries;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
@@ -318,7 +319,13 @@ record RunCommit(
     }
 
     private CommitOutcome afterRejection(ObjectName name, WriteResult.Reason reason) throws HomeUnreachable {
-        Ending failure = failed(ending, "write_rejected", "cannot write " + name + ": " + reason.message(), true);
+        Ending failure = reason == WriteResult.Reason.OBJECT_DELETED
+                ? failed(
+                        ending,
+                        TriggerDeliveries.OBJECT_DELETED,
+                        name + " has been deleted, so nothing was written",
+                        false)
+                : failed(ending, "write_rejected", "cannot write " + name + ": " + reason.message(), true);
         return HomeSteps.conclusionOf(
                 steps.end(attempt, Command.End.newBuilder().setEnding(failure).build()));
     }

@@ -29,6 +29,9 @@ import dev.driftwood.store.wire.Event;
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
  */
 public final class TriggerDeliveries {
+    /** The platform's code for an invocation whose writes were rejected because its event's object had been deleted. */
+    public static final String OBJECT_DELETED = "object_deleted";
+
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     static final int MAX_RETRIES = 6;
 
@@ -76,10 +79,14 @@ public final class TriggerDeliveries {
             outbox.complete(subscription, serial);
             return true;
         }
+        Fault fault = ended.getEnding().getFault();
+        if (!fault.getOfFunction() && fault.getCode().equals(OBJECT_DELETED)) {
+            outbox.skip(subscription, serial);
+            return true;
+        }
         // Waiting for a shard that is down says nothing about the function, so it uses up no retry.
         int retries =
                 outbox.begun(subscription, serial).map(Event::getRetries).orElse(0) + (unfinished.hasBlocked() ? 0 : 1);
-        Fault fault = ended.getEnding().getFault();
         boolean mayHaveWritten = ended.getWritesCount() > 0 || fault.getMayHaveUnlistedWrites();
         if (!fault.getOfFunction() && !mayHaveWritten && retries <= MAX_RETRIES) {
             outbox.retry(subscription, serial, retries);

@@ -119,6 +119,71 @@ class CommitCoordinatorTest {
         }
     }
 
+    /** Each way to commit: one entry, a staged round, and a round that an append decides. */
+    @ParameterizedTest
+    @CsvSource({"box/a, false, 1", "box/b, false, 5", "box/b, true, 3"})
+    void aCommitTakesEffectBeforeItsObjectIsDeletedOrNeverThoughTheObjectIsWrittenAgain(
+            String output, boolean appends, int entries) throws Exception {
+        for (int done = 0; done < entries; done++) {
+            startAfresh();
+            List<Change> changes = ofATrigger(output, appends);
+            var atTheDelete = new ArrayList<Long>();
+            once(cluster.entries() + done, () -> {
+                editTheObject(new KeyEdit.Delete());
+                atTheDelete.add(cluster.read("box/b").getSize());
+                editTheObject(new KeyEdit.Put(List.of(), Metadata.NONE));
+            });
+
+            new Run(ROUTED).commit(changes);
+
+            assertThat(atTheDelete)
+                    .as("after %d entries", done)
+                    .containsExactly(cluster.read("box/b").getSize());
+            assertThat(cluster.read("box/a").getSize()).isZero();
+            assertThat(entryOf(ROUTED).getEnding().getFault().getCode())
+                    .isEqualTo(atTheDelete.contains(0L) ? "object_deleted" : "");
+        }
+    }
+
+    @Test
+    void writesToItsObjectDoNotStopATriggersCommit() throws Exception {
+        List<Change> changes = ofATrigger("box/b", false);
+        editTheObject(new KeyEdit.Put(List.of(), Metadata.NONE));
+        editTheObject(new KeyEdit.Append(InlineEncoder.piecesOf("x")));
+
+        assertThat(new Run(ROUTED).commit(changes)).isInstanceOf(CommitOutcome.Ended.class);
+
+        assertThat(cluster.read("box/b").getSize()).isOne();
+    }
+
+    /** Writes the object {@code box/a}, and returns what a call for that version commits. */
+    private List<Change> ofATrigger(String output, boolean appends) {
+        editTheObject(new KeyEdit.Put(List.of(), Metadata.NONE));
+        KeyEdit edit = appends
+                ? new KeyEdit.Append(InlineEncoder.piecesOf("x"))
+                : new KeyEdit.Put(InlineEncoder.piecesOf("x"), Metadata.NONE);
+        boolean isInPlace = output.equals("box/a");
+        var object = new Change(
+                ObjectName.parse("box/a"),
+                Optional.empty(),
+                isInPlace ? edit : new KeyEdit.None(),
+                0,
+                Optional.empty(),
+                cluster.read("box/a").getNumber());
+        return isInPlace
+                ? List.of(object)
+                : List.of(new Change(ObjectName.parse(output), Optional.empty(), edit, 0), object);
+    }
+
+    private void editTheObject(KeyEdit edit) {
+        var change = new Change(ObjectName.parse("box/a"), Optional.empty(), edit, 0);
+        try {
+            new Run(InvocationIds.routed("edit" + nonces.nextLong(), "box/a")).commit(List.of(change));
+        } catch (HomeUnreachable e) {
+            throw new AssertionError(e);
+        }
+    }
+
     @Test
     void severalKeysInTheHomesShardTakeOneEntry() throws Exception {
         cluster = new MemoryCluster();

@@ -101,6 +101,24 @@ class JobsTest {
     }
 
     @Test
+    void aJobWritesNothingForObjectsThatWereDeletedAfterItsWalkAndCountsThemNowhere() {
+        List<String> objects = upload("erased", 40);
+        owner.put("outputs/erased", "").orThrow();
+        ask("put_job", 200, "PUT", "/v1/jobs/erased", logging("erased", ", \"rate\": 0.01"));
+        await().atMost(PATIENCE).until(() -> find("erased").path("total").asInt() == 40);
+        objects.forEach(object -> owner.delete(object).orThrow());
+        List<String> before = linesOf("erased");
+
+        ask("change_job", 200, "PATCH", "/v1/jobs/erased", "{\"rate\": null}");
+
+        JsonNode job = awaitDone("erased");
+        assertThat(linesOf("erased")).isEqualTo(before).hasSizeLessThan(40);
+        assertThat(Stream.of("succeeded", "failed", "total")
+                        .map(count -> job.path(count).asInt()))
+                .containsExactly(before.size(), 0, before.size());
+    }
+
+    @Test
     void aKeyHasPowerOnlyOverItsOwnJobs() {
         JsonNode key =
                 owner.send("POST", "/v1/keys", BodyPublishers.ofString("""
@@ -151,11 +169,16 @@ class JobsTest {
         ask("put_trigger", 409, "PUT", "/v1/triggers/gone", body.replace(".jpg", ".png"));
         ask("put_trigger", 409, "PUT", "/v1/triggers/gone", body.replace("\"write\", ", ""));
         owner.delete("inbox/gone/never.jpg").orThrow();
-        for (String object : List.of("inbox/gone/a.JPG", "inbox/gone/a.xmp", "inbox/gone/a.JPG")) {
-            owner.put(object, "x").orThrow();
-            owner.delete(object).orThrow();
+        owner.put("outputs/gone", "").orThrow();
+        for (int lines = 1; lines < 5; lines += 2) {
+            owner.put("inbox/gone/a.JPG", "x").orThrow();
+            owner.put("inbox/gone/a.xmp", "x").orThrow();
+            awaitDrained("gone", lines);
+            owner.delete("inbox/gone/a.xmp").orThrow();
+            owner.delete("inbox/gone/a.JPG").orThrow();
         }
         owner.put("inbox/gone/a.JPG", "x").orThrow();
+        awaitDrained("gone", 5);
         owner.send("PUT", "/inbox?lifecycle", BodyPublishers.ofString("""
                 <LifecycleConfiguration><Rule><Filter><Prefix>gone/</Prefix></Filter><Status>Enabled</Status>
                 <Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>""")).orThrow();

@@ -32,7 +32,8 @@ public sealed interface WriteResult {
 
     enum Reason {
         NO_SUCH_BUCKET("the bucket does not exist"),
-        TOO_LARGE("the object would be larger than 5 GiB");
+        TOO_LARGE("the object would be larger than 5 GiB"),
+        OBJECT_DELETED("the object has been deleted");
 
         private final String message;
 

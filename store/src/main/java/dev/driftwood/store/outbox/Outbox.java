@@ -146,6 +146,11 @@ public final class Outbox extends OutboxView {
         });
     }
 
+    /** Drops the event, which then counts neither as completed nor as failed. */
+    public void skip(long subscription, long serial) {
+        end(subscription, serial, _ -> {});
+    }
+
     /** Puts the event behind those that are waiting. */
     public void retry(long subscription, long serial, int retries) {
         end(

@@ -72,6 +72,10 @@ final class KeyChange {
 
     /** Why the write cannot be performed, if it cannot. */
     Optional<WriteResult> failure() {
+        long since = write.getUndeletedSince();
+        if (since != 0 && current.filter(head -> head.getExistsSince() <= since).isEmpty()) {
+            return Optional.of(new WriteResult.Rejected(Reason.OBJECT_DELETED));
+        }
         if (write.getNoSuchBucket()) {
             return Optional.of(new WriteResult.Rejected(Reason.NO_SUCH_BUCKET));
         }

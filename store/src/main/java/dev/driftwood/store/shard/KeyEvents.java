@@ -55,7 +55,18 @@ public final class KeyEvents {
                 .setCreatedIn(replaced.map(before -> before.getIsDeleteMarker() ? next : before)
                         .map(Version::getCreatedIn)
                         .orElse(walks.getGeneration()))
+                .setExistsSince(isAfterV47 ? existsSince(next, replaced) : 0)
                 .build();
+    }
+
+    /** Removing a delete marker undoes the delete. Removing the current version is a delete, though an older one takes its place. */
+    private long existsSince(Version next, Optional<Version> replaced) {
+        if (replaced.filter(Version::getIsDeleteMarker).isPresent()) {
+            return next.getExistsSince();
+        }
+        return replaced.filter(_ -> !write.hasDelete())
+                .map(Version::getExistsSince)
+                .orElse(next.getNumber());
     }
 
     /** Only for a key that had a current version. */

@@ -104,7 +104,9 @@ public final class WriteCommands {
     public static Write.Builder change(Change change, List<Long> causes, Instant now) {
         Condition expected =
                 change.expected().<Condition>map(Condition.Unchanged::new).orElse(Condition.ALWAYS);
-        Write.Builder write = to(change.name(), expected, now).setVersion(change.version());
+        Write.Builder write = to(change.name(), expected, now)
+                .setVersion(change.version())
+                .setUndeletedSince(change.undeletedSince());
         return switch (change.edit()) {
             case KeyEdit.None _ -> write.setCheck(true);
             case KeyEdit.Delete _ -> write.setDelete(true).mergeFrom(causedBy(causes));

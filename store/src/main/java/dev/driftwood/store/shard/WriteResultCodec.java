@@ -28,7 +28,12 @@ public final class WriteResultCodec {
                     case WriteResult.ConditionFailed(boolean keyExists) ->
                         wire.setKind(Kind.CONDITION_FAILED).setKeyExists(keyExists);
                     case WriteResult.Rejected(Reason reason) ->
-                        wire.setKind(reason == Reason.TOO_LARGE ? Kind.TOO_LARGE : Kind.NO_SUCH_BUCKET);
+                        wire.setKind(
+                                switch (reason) {
+                                    case NO_SUCH_BUCKET -> Kind.NO_SUCH_BUCKET;
+                                    case TOO_LARGE -> Kind.TOO_LARGE;
+                                    case OBJECT_DELETED -> Kind.OBJECT_DELETED;
+                                });
                     case WriteResult.Barred _ -> wire.setKind(Kind.BARRED);
                     case WriteResult.Forgotten _ -> wire.setKind(Kind.FORGOTTEN);
                 })
@@ -47,6 +52,7 @@ public final class WriteResultCodec {
             case CONDITION_FAILED -> new WriteResult.ConditionFailed(wire.getKeyExists());
             case NO_SUCH_BUCKET -> new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
             case TOO_LARGE -> new WriteResult.Rejected(Reason.TOO_LARGE);
+            case OBJECT_DELETED -> new WriteResult.Rejected(Reason.OBJECT_DELETED);
             case BARRED -> new WriteResult.Barred();
             case FORGOTTEN -> new WriteResult.Forgotten();
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unknown result: " + wire);

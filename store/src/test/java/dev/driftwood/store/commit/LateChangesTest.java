@@ -110,6 +110,7 @@ class LateChangesTest extends CommitScenario {
                         Optional.empty(),
                         putting("bytes"),
                         0,
-                        Optional.of(new Change.MetadataSource(LOW, true))));
+                        Optional.of(new Change.MetadataSource(LOW, true)),
+                        0));
     }
 }

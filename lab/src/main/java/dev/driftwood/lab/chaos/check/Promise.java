@@ -9,7 +9,7 @@ public enum Promise {
     FRESH("a function reads its own writes, and nothing older than its start"),
     ONE_OUTCOME("an invocation has one outcome, the same from every node"),
     RIGHT_RESULT("a function's result and writes are what its code and its reads imply"),
-    TRIGGERED("a trigger acts on each version under its prefix exactly once"),
+    TRIGGERED("a trigger acts on each version under its prefix exactly once, unless a delete comes first"),
     JOB_ONCE("a job acts exactly once on each object that was there when it started, and on no later one"),
     NOTIFIED("every outcome's notice arrives, under one id, and none arrives for work that was not done"),
     ALIKE("a group's replicas have the same state, and their logs name the voters that the map names"),

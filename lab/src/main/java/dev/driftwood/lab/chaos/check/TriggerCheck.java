@@ -21,7 +21,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Whether each version under a trigger's prefix was acted on exactly once, and nothing else was. The workload writes under a
+ * Whether each version under a trigger's prefix was acted on exactly once, and nothing else was. A version may be
+ * left out only if its object was deleted after it. The workload writes under a
  * prefix only after its trigger has been made, and the trigger appends two lines to the object's tally for each version.
  */
 final class TriggerCheck {
@@ -37,6 +38,9 @@ final class TriggerCheck {
         final Set<Long> drafts = new HashSet<>();
         boolean mayHaveBeenDeleted;
         boolean isInDoubt;
+        boolean hasADeletionInDoubt;
+        long lastFoundAt = -1;
+        long lastMissedAt = -1;
 
         /** Without deletions they are consecutive but for drafts, so even one that nobody saw must have existed. */
         Set<Long> certain() {
@@ -55,21 +59,36 @@ final class TriggerCheck {
                             && (mayHaveBeenDeleted || (!written.isEmpty() && version < written.first())));
         }
 
+        /** A deletion whose number nobody heard must fit among the later numbers, or have left the object missing. */
+        boolean mayBeDeletedAfter(long version) {
+            return deletions.stream().anyMatch(deletion -> deletion > version)
+                    || (hasADeletionInDoubt
+                            && (lastMissedAt >= lastFoundAt
+                                    || written.tailSet(version, false).size() < written.last() - version));
+        }
+
         void add(KeyAccess access) {
             switch (access) {
                 case KeyAccess.Write write
                 when write.change() instanceof KeyAccess.Change.Remove -> {
                     mayHaveBeenDeleted = true;
                     isInDoubt |= write.version() == 0;
+                    hasADeletionInDoubt |= write.version() == 0;
                     deletions.add(write.version());
                 }
                 case KeyAccess.Write write when write.version() > 0 -> written.add(write.version());
                 case KeyAccess.Write _ -> isInDoubt = true;
                 case KeyAccess.Draft draft -> drafts.add(draft.version());
-                case KeyAccess.Read read -> written.add(read.version());
+                case KeyAccess.Read read -> {
+                    written.add(read.version());
+                    lastFoundAt = Math.max(lastFoundAt, read.by().span().start());
+                }
+                case KeyAccess.Glimpse(var _, var by, KeyAccess.Sign.Missing _) ->
+                    lastMissedAt = Math.max(lastMissedAt, by.span().start());
                 case KeyAccess.Doubt doubt -> {
                     isInDoubt = true;
-                    mayHaveBeenDeleted |= doubt.change() instanceof KeyAccess.Change.Remove;
+                    hasADeletionInDoubt |= doubt.change() instanceof KeyAccess.Change.Remove;
+                    mayHaveBeenDeleted |= hasADeletionInDoubt;
                 }
                 default -> {}
             }
@@ -188,7 +207,7 @@ final class TriggerCheck {
             }
         }
         return versions.certain().stream()
-                .filter(version -> !byVersion.containsKey(version))
+                .filter(version -> !byVersion.containsKey(version) && !versions.mayBeDeletedAfter(version))
                 .findFirst()
                 .map(version -> "never acted on version " + version);
     }

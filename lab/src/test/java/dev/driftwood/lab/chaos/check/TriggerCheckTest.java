@@ -18,13 +18,18 @@ class TriggerCheckTest {
     private static final KeyAccess.Actor BY = new KeyAccess.Actor("a client", SPAN, Promise.LINEARIZABLE);
     private static final Digest CONTENT = Digest.of(new byte[0]);
 
-    /** A write is its version, a deletion has a minus, and a question mark is a write in doubt. */
+    /** A write is its version, a deletion has a minus, a question mark is in doubt, and a read has an r. */
     @ParameterizedTest
     @CsvSource(textBlock = """
             1 2,      1.0 1.1 2.0 2.1,
             1 -2 3,   3.0 3.1 1.0 1.1,
             1 ? -3,   1.0 1.1 2.0 2.1,
             1 ? -3,   1.0 1.1,
+            1 -2 3,   3.0 3.1,
+            1 -? 3 r3, 3.0 3.1,
+            1 2 -?,   2.0 2.1,
+            1 -2 3 4, 4.0 4.1,                  never acted on version 3
+            1 -? 2 r2, 2.0 2.1,                 never acted on version 1
             1 2,      1.0 1.1,                  never acted on version 2
             1 ? 3,    1.0 1.1 3.0 3.1,          never acted on version 2
             1,        1.0 1.1 1.0 1.1,          once for version 1
@@ -57,9 +62,12 @@ class TriggerCheckTest {
     }
 
     private static KeyAccess access(String write) {
+        if (write.startsWith("r")) {
+            return new KeyAccess.Read(KEY, BY, Long.parseLong(write.substring(1)), CONTENT);
+        }
         KeyAccess.Change change =
                 write.startsWith("-") ? new KeyAccess.Change.Remove() : new KeyAccess.Change.Replace(CONTENT);
-        return write.equals("?")
+        return write.endsWith("?")
                 ? new KeyAccess.Doubt(KEY, BY, change, Request.ALWAYS)
                 : new KeyAccess.Write(KEY, BY, Long.parseLong(write.replace("-", "")), change, Request.ALWAYS);
     }
