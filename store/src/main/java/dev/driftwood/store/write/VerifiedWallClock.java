@@ -17,8 +17,8 @@ import java.util.function.LongPredicate;
  * whenever it has jumped, and once a minute, and their time is used if it is far from that.
  */
 public final class VerifiedWallClock {
-    /** As S3 allows its clients. Expiry counts in days. */
-    private static final long TOLERANCE_MILLIS = Duration.ofMinutes(15).toMillis();
+    /** {@code undelete} goes by the dates, and can be wrong by this much. */
+    private static final long TOLERANCE_MILLIS = Duration.ofSeconds(2).toMillis();
 
     private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration PAUSE = Duration.ofMillis(100);
@@ -85,26 +85,33 @@ public final class VerifiedWallClock {
     }
 
     private long compare(long own, long origin, KeyHash key, Deadline deadline) {
-        LongPredicate acceptable = acceptableTo(own);
         Duration patience = PATIENCE;
-        Readings readings = others.read(key, acceptable, deadline.atMost(patience));
+        long askedAt = own;
+        Readings readings = others.read(key, acceptableTo(askedAt), deadline.atMost(patience));
         while (readings.lackAnotherNode()) {
             if (!deadline.pause(PAUSE)) {
                 throw new StoreException.Unavailable("no other node answers to confirm this node's clock", null);
             }
             patience = patience.plus(PATIENCE);
-            readings = others.read(key, acceptable, deadline.atMost(patience));
+            askedAt = ownTime(origin);
+            readings = others.read(key, acceptableTo(askedAt), deadline.atMost(patience));
         }
-        return judge(readings, own, origin);
+        return judge(readings, askedAt, origin);
     }
 
-    private long judge(Readings readings, long own, long origin) {
+    private long ownTime(long origin) {
+        return origin + TimeUnit.NANOSECONDS.toMillis(clock.nanos());
+    }
+
+    private long judge(Readings readings, long askedAt, long origin) {
         // Of two in the middle it takes the later, which can only keep an object for longer.
         long median = readings.millis().stream()
                 .sorted()
                 .skip(readings.millis().size() / 2)
                 .findFirst()
-                .orElse(own);
+                .orElse(askedAt);
+        // The others read their clocks at some time between the question and now.
+        long own = Math.clamp(median, askedAt, ownTime(origin));
         // For the same reason, only a majority that agrees sets it back.
         boolean stands = acceptableTo(own).test(median) || (median < own && !readings.mostAgreeWith(median));
         long behind = stands ? 0 : median - own;

@@ -21,10 +21,13 @@ class VerifiedWallClockTest {
     private List<Long> others = List.of(NOW, NOW, NOW);
     private int nodes = 3;
     private int questions;
+    private Duration delay = Duration.ZERO;
     private final VerifiedWallClock verified =
-            new VerifiedWallClock(() -> Instant.ofEpochMilli(own), clock, (_, _, _) -> {
+            new VerifiedWallClock(() -> Instant.ofEpochMilli(own + elapsed()), clock, (_, _, _) -> {
                 questions++;
-                return new VerifiedWallClock.Readings(others, nodes > 1 && others.size() == 1, nodes);
+                clock.sleep(delay);
+                return new VerifiedWallClock.Readings(
+                        others.stream().map(time -> time + elapsed()).toList(), nodes > 1 && others.size() == 1, nodes);
             });
 
     @Test
@@ -48,7 +51,7 @@ class VerifiedWallClockTest {
 
     @Test
     void oneClockThatIsAheadMovesNoDate() {
-        others = List.of(NOW + YEAR, NOW + 5_000, NOW);
+        others = List.of(NOW + YEAR, NOW + 1_500, NOW);
 
         assertThat(date()).isEqualTo(NOW);
     }
@@ -59,6 +62,24 @@ class VerifiedWallClockTest {
         others = List.of(NOW + YEAR, NOW, NOW);
 
         assertThat(List.of(date(), date())).containsOnly(NOW);
+    }
+
+    @Test
+    void aClockThatIsSecondsWrongEitherWayMovesNoDate() {
+        for (long error : List.of(20_000L, -20_000L, 3_000L, -3_000L)) {
+            own = NOW + error;
+            others = List.of(own, NOW, NOW);
+
+            assertThat(List.of(date(), date())).containsOnly(NOW);
+        }
+    }
+
+    @Test
+    void aSlowAnswerIsNotTakenForAWrongClock() {
+        delay = Duration.ofSeconds(4);
+        date();
+
+        assertThat(date()).isEqualTo(NOW);
     }
 
     @Test
@@ -140,6 +161,11 @@ class VerifiedWallClockTest {
 
     private long date() {
         return verified.now(KeyHash.of("b/k"), Deadline.after(clock, Duration.ofSeconds(5)))
-                .toEpochMilli();
+                        .toEpochMilli()
+                - elapsed();
+    }
+
+    private long elapsed() {
+        return Duration.ofNanos(clock.nanos()).toMillis();
     }
 }
