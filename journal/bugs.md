@@ -279,6 +279,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3063](3063-a-banned-node-asked-too-few.md) | A banned node asked only its neighbours |
 | [3064](3064-a-clock-that-was-ahead-misled-undelete.md) | A clock that was ahead misled `undelete` |
 | [3240](3240-a-clock-that-was-seconds-wrong-misled-undelete.md) | A clock that was seconds wrong misled `undelete` |
+| [3241](3241-a-delete-can-be-undone-for-a-day.md) | A move onto itself, or a mistaken delete, was final |
 | [3065](3065-three-leads-that-changed-no-code.md) | Three leads that changed no code |
 | [3066](3066-a-deleted-object-stops-a-salvage.md) | A deleted object stopped a salvage |
 | [3090](3090-an-old-libheif-drops-an-alpha-of-another-size.md) | A HEIC's alpha of another size seemed wrong (no bug) |

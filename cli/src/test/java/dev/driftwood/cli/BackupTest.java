@@ -109,7 +109,6 @@ class BackupTest {
         source.put("kept/u/changed", "old", "x-amz-meta-by", "Ann").orThrow();
         source.put("kept/u/de leted", "back").orThrow();
         String before = Instant.now().toString();
-        assertThat(OLD.fails("undelete", "plain", "--at", before)).contains("does not have versioning");
         source.put("kept/u/changed", "new").orThrow();
         source.delete("kept/u/de leted").orThrow();
         source.put("kept/u/later", "later").orThrow();

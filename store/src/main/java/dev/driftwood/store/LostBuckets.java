@@ -10,7 +10,7 @@ import dev.driftwood.store.object.Original;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
-import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.store.read.VersionChannel;
 import dev.driftwood.store.shard.KeyHistory;
 import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.shard.VersionCodec;
@@ -18,8 +18,6 @@ import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -94,43 +92,13 @@ record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
                         number,
                         0,
                         VersionCodec.decode(name, version).place().absence())));
-        try (var body = new Body(store.reader(name, KeyHistory.firstNumberOf(version)), version.getSize(), clock)) {
+        try (var body = new VersionChannel(
+                store.reader(name, KeyHistory.firstNumberOf(version)),
+                version.getSize(),
+                () -> Deadline.after(clock, PATIENCE))) {
             return store.put(request, body, PATIENCE);
         } catch (IOException e) {
             throw new StoreException.Unavailable("cannot read " + name, e);
-        }
-    }
-
-    private static final class Body implements ReadableByteChannel {
-        private final ObjectReader reader;
-        private final long size;
-        private final MonotonicClock clock;
-        private long offset;
-
-        Body(ObjectReader reader, long size, MonotonicClock clock) {
-            this.clock = clock;
-            this.reader = reader;
-            this.size = size;
-        }
-
-        @Override
-        public int read(ByteBuffer into) {
-            if (offset == size) {
-                return -1;
-            }
-            int count = reader.read(offset, into, Deadline.after(clock, PATIENCE));
-            offset += count;
-            return count;
-        }
-
-        @Override
-        public boolean isOpen() {
-            return true;
-        }
-
-        @Override
-        public void close() {
-            reader.close();
         }
     }
 }

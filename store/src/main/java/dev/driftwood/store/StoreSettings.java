@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param readCacheBytes how much of that may keep what has been read
  * @param cacheBytes disk space for copies of hot files that this node does not hold; 0 for none
  * @param keepReplaced how long a replaced or deleted version stays readable, at least
+ * @param keepDeleted how long a delete can be undone while the disks have room, if that is longer
  * @param uploadLife how long an upload may take before its bytes must be sent to the holders again. No file is deleted
  *     sooner after its upload began, and a client's write is remembered this long
  * @param diskReserveBytes files are refused once the disk has less than this free, or a quarter of it if that is less
@@ -23,6 +24,7 @@ public record StoreSettings(
         long readCacheBytes,
         long cacheBytes,
         Duration keepReplaced,
+        Duration keepDeleted,
         Duration uploadLife,
         long diskReserveBytes,
         long repairBytesPerSecond,

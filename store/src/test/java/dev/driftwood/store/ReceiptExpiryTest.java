@@ -69,7 +69,18 @@ class ReceiptExpiryTest {
         var secret = new ClusterSecret("a secret that only this test knows");
         Duration life = Duration.ofSeconds(1);
         var settings = new StoreSettings(
-                new DiskFolders(folder.resolve("objects")), 128 * MIB, 16 * MIB, 0, 0, life, life, 0, MIB, MIB, life);
+                new DiskFolders(folder.resolve("objects")),
+                128 * MIB,
+                16 * MIB,
+                0,
+                0,
+                life,
+                life,
+                life,
+                0,
+                MIB,
+                MIB,
+                life);
         try (var transport = new Transport(
                         ShardsInMemory.HOLDER,
                         new Transport.Settings(anyPort, anyPort, secret, 64 * MIB),

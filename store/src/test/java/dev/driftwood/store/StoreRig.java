@@ -54,6 +54,7 @@ final class StoreRig implements AutoCloseable {
 
     List<Path> extraDisks = List.of();
 
+    Duration keepDeleted = Duration.ZERO;
     Duration keepReplaced = Duration.ofSeconds(1);
     Duration uploadLife = Duration.ofHours(1);
 
@@ -159,6 +160,7 @@ final class StoreRig implements AutoCloseable {
                 cacheBytes,
                 cacheBytes,
                 keepReplaced,
+                keepDeleted,
                 uploadLife,
                 diskReserveBytes,
                 1000 * MIB,

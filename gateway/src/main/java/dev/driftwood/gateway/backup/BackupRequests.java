@@ -1,10 +1,14 @@
 package dev.driftwood.gateway.backup;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Json;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.Bucket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 
@@ -20,6 +24,11 @@ final class BackupRequests {
             call.admission().awaitTurn(AdmissionFlow.BACKGROUND, ErrorCode.OVERLOADED);
             return action.run(call);
         };
+    }
+
+    static Bucket requireBucket(ObjectStore store, String bucket, Deadline deadline) throws RequestFailure {
+        return store.bucket(bucket, deadline)
+                .orElseThrow(() -> ErrorCode.NO_SUCH_BUCKET.because("The bucket " + bucket + " does not exist."));
     }
 
     /** Such a body is one line of JSON, and then the bytes that it describes. */

@@ -100,7 +100,7 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                 true);
         call.caller().requireReadVersions(keys.bucket() + "/" + (query.has("one_key") ? keys.after() : keys.prefix()));
         Deadline deadline = Api.deadline();
-        requireBucket(keys.bucket(), deadline);
+        BackupRequests.requireBucket(store, keys.bucket(), deadline);
         long before = number(query, "before");
         List<ObjectVersion> listed = query.has("one_key")
                 ? store.versioning().before(ObjectName.of(keys.bucket(), keys.after()), before, PAGE_VERSIONS, deadline)
@@ -218,7 +218,7 @@ public record ObjectBackupEndpoints(ObjectStore store) {
         try (var _ = call.admission().admit(HttpExchange.BODY_BUFFER_BYTES)) {
             VersionDescription wanted = BackupRequests.readFirstLine(call.request(), VersionDescription.class);
             ObjectName name = ObjectName.of(call.variable(), wanted.key());
-            requireBucket(name.bucket(), Api.deadline());
+            BackupRequests.requireBucket(store, name.bucket(), Api.deadline());
             KeyStamp stamp = store.lookUp(name, Api.deadline()).stamp();
             WriteResult result = new WriteResult.ConditionFailed(true);
             if (stamp.exists()) {
@@ -244,7 +244,7 @@ public record ObjectBackupEndpoints(ObjectStore store) {
         }
     }
 
-    private static Response replyTo(ObjectName name, WriteResult result, String refusal) throws RequestFailure {
+    static Response replyTo(ObjectName name, WriteResult result, String refusal) throws RequestFailure {
         return switch (result) {
             case WriteResult.Written written -> Json.response(200, Map.of("number", written.version()));
             case WriteResult.Rejected(var reason) ->
@@ -253,19 +253,13 @@ public record ObjectBackupEndpoints(ObjectStore store) {
         };
     }
 
-    private void requireBucket(String bucket, Deadline deadline) throws RequestFailure {
-        if (store.bucket(bucket, deadline).isEmpty()) {
-            throw ErrorCode.NO_SUCH_BUCKET.because("The bucket " + bucket + " does not exist.");
-        }
-    }
-
     /** The numbers of a cluster that was revived are folded back, or a revival of this one could not jump past them. */
     static long firstNumberAfter(long highest) {
         long above = highest + SKIPPED_NUMBERS;
         return above < 2 * FOLDED_NUMBERS ? above : FOLDED_NUMBERS + above % FOLDED_NUMBERS;
     }
 
-    private static long number(RequestTarget query, String name) throws RequestFailure {
+    static long number(RequestTarget query, String name) throws RequestFailure {
         try {
             long number = Long.parseLong(query.parameter(name).orElse("0"));
             if (number >= 0) {

@@ -645,6 +645,35 @@ paths:
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup/deleted/{bucket}:
+    get:
+      operationId: describe_deleted
+      summary: A page of the deletes that can still be undone, for `undelete`
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: undelete
+      summary: Copy a deleted object back onto its key
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: last_deleted, in: query, schema: {type: string}}
+        - {name: replaces, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backup/content/{object}:
     get:
       operationId: back_up_content

@@ -126,6 +126,7 @@ public record NodeConfig(
                 file.optional(Setting.READ_CACHE, NodeConfig::bytesOrNone).orElse(Long.MAX_VALUE),
                 file.valueOr("1g", Setting.CACHE, NodeConfig::bytesOrNone),
                 file.valueOr("10m", Setting.KEEP_REPLACED, SettingParsers::duration),
+                file.valueOr("1d", Setting.KEEP_DELETED, SettingParsers::duration),
                 file.valueOr("1h", Setting.UPLOAD_LIFE, SettingParsers::duration),
                 file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
                 file.valueOr("1g", Setting.REPAIR_RATE, SettingParsers::bytes),

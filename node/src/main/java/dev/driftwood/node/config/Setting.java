@@ -56,6 +56,7 @@ enum Setting {
     CACHE("store.cache"),
     READ_CACHE("store.read_cache"),
     KEEP_REPLACED("store.keep_replaced"),
+    KEEP_DELETED("store.keep_deleted"),
     UPLOAD_LIFE("store.upload_life"),
     DISK_RESERVE("store.disk_reserve"),
     REPAIR_RATE("store.repair_rate"),

@@ -12,6 +12,9 @@ final class Disk {
     /** The largest file that an upload can make. */
     private static final long LARGEST_MARGIN_BYTES = 5L << 30;
 
+    /** Freeing room takes minutes, and this is what a fast writer needs meanwhile. */
+    private static final long AMPLE_BYTES = 64L << 30;
+
     private static final int MARGINS_IN_A_DISK = 16;
 
     final BlobFolders folders;
@@ -32,7 +35,7 @@ final class Disk {
         this.calls = calls;
         this.syncs = syncs;
         this.folders = new BlobFolders(root, syncs);
-        this.space = new DiskSpace(root, reserveBytes);
+        this.space = new DiskSpace(root, reserveBytes, clock);
         this.capacityBytes = Math.max(1, root.toFile().getTotalSpace());
     }
 
@@ -46,6 +49,10 @@ final class Disk {
 
     long spareBytes() {
         return calls.getOr(Long.MIN_VALUE, space::spareBytes);
+    }
+
+    boolean isFillingUp() {
+        return space.hasJustRefused() || spareBytes() < Math.min(AMPLE_BYTES, capacityBytes / MARGINS_IN_A_DISK);
     }
 
     /** Weighted rendezvous hashing: each disk draws the least for a share of all files that matches its size. */

@@ -87,6 +87,11 @@ public final class DiskSet {
         return main.space;
     }
 
+    /** Whether files, which can go to any disk, or the shards' rows, which cannot, will soon have no room. */
+    public boolean isShortOfRoom() {
+        return main.spareBytes() < 0 || inService.stream().allMatch(Disk::isFillingUp);
+    }
+
     /** What a read of any one file can expect. */
     public DiskLoad load() {
         List<Disk> disks = inService;

@@ -15,6 +15,7 @@ import dev.driftwood.store.index.BucketIndexes;
 import dev.driftwood.store.index.FolderShape;
 import dev.driftwood.store.index.IndexGone;
 import dev.driftwood.store.index.RangeCollector;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
@@ -131,6 +132,10 @@ public final class Listings implements PageSource, AutoCloseable {
     public ScanPage scan(String bucket, String prefix, int limit, ScanPage.Cursor cursor, Deadline deadline) {
         var request = new Listing.Request(bucket, prefix, "", "", Math.max(1, limit));
         return lister.withinBudget(scanner -> ScanPage.read(scanner, maps.get(), request, cursor, deadline), deadline);
+    }
+
+    public DeletedObjects deletedAfter(Bucket bucket, long millis) {
+        return new DeletedObjects(lister, maps, bucket, millis);
     }
 
     /** For whoever reads shards' own rows. Afterwards they have every write under the prefix that had been committed before. */

@@ -34,6 +34,8 @@ public final class ScatterScan {
 
     private final List<Cursor> unfinished = new ArrayList<>();
 
+    private long droppedDeleteMillis;
+
     private record Cursor(HashRange range, ByteString after) {}
 
     private ScatterScan(ShardScanner scanner, Scan request) {
@@ -73,7 +75,11 @@ public final class ScatterScan {
         if (more) {
             least.pollLastEntry();
         }
-        return Scanned.newBuilder().addAllEntries(least.values()).setMore(more).build();
+        return Scanned.newBuilder()
+                .addAllEntries(least.values())
+                .setMore(more)
+                .setDroppedDeleteMillis(droppedDeleteMillis)
+                .build();
     }
 
     private void askUnfinished(int limit, Deadline deadline) {
@@ -102,6 +108,7 @@ public final class ScatterScan {
                 least.pollLastEntry();
             }
         }
+        droppedDeleteMillis = Math.max(droppedDeleteMillis, reply.getDroppedDeleteMillis());
         long last = Math.min(asked.range().last(), reply.getLastHash());
         if (reply.getMore()) {
             unfinished.add(new Cursor(

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
  * @param trailer further entries of the metadata, which are asked for once the body has ended
  * @param original present if it is restored from a backup. It then fires no trigger
  * @param keptAttributes taken from the version that it replaces, in the same step. They change in place, so no condition guards a copy of them
+ * @param etag that of the version whose bytes it puts back. Otherwise it gets their MD5
  */
 public record PutRequest(
         ObjectName name,
@@ -18,7 +19,8 @@ public record PutRequest(
         Condition condition,
         Supplier<Map<String, String>> trailer,
         Optional<Original> original,
-        List<String> keptAttributes) {
+        List<String> keptAttributes,
+        Optional<String> etag) {
     private static final Supplier<Map<String, String>> NO_TRAILER = Map::of;
 
     public PutRequest(
@@ -27,7 +29,7 @@ public record PutRequest(
             Condition condition,
             Supplier<Map<String, String>> trailer,
             Optional<Original> original) {
-        this(name, metadata, condition, trailer, original, List.of());
+        this(name, metadata, condition, trailer, original, List.of(), original.map(Original::etag));
     }
 
     public PutRequest(ObjectName name, Metadata metadata, Condition condition, Supplier<Map<String, String>> trailer) {
@@ -39,6 +41,10 @@ public record PutRequest(
     }
 
     public PutRequest keeping(String attribute) {
-        return new PutRequest(name, metadata, condition, trailer, original, List.of(attribute));
+        return new PutRequest(name, metadata, condition, trailer, original, List.of(attribute), etag);
+    }
+
+    public PutRequest withEtag(String kept) {
+        return new PutRequest(name, metadata, condition, trailer, original, keptAttributes, Optional.of(kept));
     }
 }

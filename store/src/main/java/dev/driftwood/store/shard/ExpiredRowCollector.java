@@ -5,6 +5,7 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.wire.DeleteExpiry;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.RowNote;
@@ -55,6 +56,7 @@ final class ExpiredRowCollector {
         forgetMultipartEnds();
         forgetReceipts(tick);
         collectSince(now - tick.getKeepReplacedMillis());
+        dropKeptDeletes(tick);
         dropStrays();
         return rowsLeft == 0;
     }
@@ -65,7 +67,7 @@ final class ExpiredRowCollector {
         if (state.getStraysFrom().isEmpty() || !dropStrayRows()) {
             return;
         }
-        for (ByteString kind : List.of(RowKeys.HEADS, RowKeys.HISTORY)) {
+        for (ByteString kind : List.of(RowKeys.HEADS, RowKeys.HISTORY, RowKeys.DELETED)) {
             for (var row : ShardView.rowsFrom(table, kind, state.getStraysFrom())) {
                 if (!dropIfStray(row)) {
                     state.setStraysFrom(row.key());
@@ -172,6 +174,48 @@ final class ExpiredRowCollector {
             case TOMBSTONE -> dropTombstone(name, expiry.getTombstone());
             case WHAT_NOT_SET -> throw new IllegalStateException("an expiry from a newer version");
         };
+    }
+
+    /** None goes before the rows by which its readers find it, and so before those of any earlier version of its chain. */
+    private void dropKeptDeletes(Tick tick) {
+        while (state.getDeletesDropped() < state.getDeletesKept()) {
+            long serial = state.getDeletesDropped() + 1;
+            DeleteExpiry expiry = RowDecoder.get(table, RowKeys.deleteExpiry(serial), DeleteExpiry.parser())
+                    .orElseThrow();
+            long life = Math.max(
+                    tick.getKeepReplacedMillis(),
+                    serial <= state.getDeletesReleased() ? 0 : tick.getKeepDeletedMillis());
+            if (state.getClock() - expiry.getSince() < life
+                    || !drop(RowKeys.deleted(expiry.getNameBytes(), expiry.getVersion()))) {
+                return;
+            }
+            state.setDroppedDeleteMillis(Math.max(state.getDroppedDeleteMillis(), expiry.getDeletedMillis()));
+            if (!releaseChain(expiry)) {
+                return;
+            }
+            table.delete(RowKeys.deleteExpiry(serial));
+            state.setDeletesDropped(serial);
+        }
+    }
+
+    /** @return false if the batch ended first */
+    private boolean releaseChain(DeleteExpiry expiry) {
+        ByteString name = expiry.getNameBytes();
+        long chain = expiry.getChain();
+        if (chain == expiry.getVersion()) {
+            return dropChain(name, chain);
+        } else if (new KeptDeletes(table, name).lastReaderOf(chain) != expiry.getVersion()) {
+            return true;
+        } else if (!expiry.getSharesChain()) {
+            return dropChain(name, chain) && drop(RowKeys.lastDeletedOfChain(name, chain));
+        }
+        table.delete(RowKeys.lastDeletedOfChain(name, chain));
+        if (KeyHead.read(table, () -> state, name).previous().getChain() != chain
+                && !new KeyHistory(table, name).readsFrom(chain)) {
+            // The version that shared it may have gone only now, and still have readers.
+            enqueue(table, state, name, Expiry.newBuilder().setChain(chain));
+        }
+        return true;
     }
 
     private boolean dropChain(ByteString name, long chain) {

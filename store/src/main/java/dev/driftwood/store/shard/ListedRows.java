@@ -35,6 +35,12 @@ final class ListedRows {
         };
     }
 
+    static Optional<Row> first(TableView table, ByteString fromKey, ByteString endKey) {
+        var rows = table.scan(Collections.min(List.of(fromKey, endKey), ShardView.ORDER), endKey)
+                .iterator();
+        return Optional.ofNullable(rows.hasNext() ? rows.next() : null).map(Row::of);
+    }
+
     private static final class Merger {
         private final TableView table;
         private final Iterator<Row> heads;
@@ -83,9 +89,7 @@ final class ListedRows {
 
         /** It seeks, since one key can have a million versions. */
         private Optional<Row> historyFrom(ByteString key) {
-            var rows = table.scan(Collections.min(List.of(key, end), ShardView.ORDER), end)
-                    .iterator();
-            return Optional.ofNullable(rows.hasNext() ? rows.next() : null).map(Row::of);
+            return first(table, key, end);
         }
     }
 }

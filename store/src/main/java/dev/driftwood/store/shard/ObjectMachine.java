@@ -116,6 +116,10 @@ public final class ObjectMachine implements ReplicatedMachine {
                 Applied.newBuilder()
                         .setMore(new ExpiredRowCollector(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
+            case RELEASE_DELETES -> {
+                state.setDeletesReleased(state.getDeletesKept());
+                yield Applied.newBuilder();
+            }
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART ->

@@ -16,6 +16,9 @@ import java.nio.ByteBuffer;
  * v len name version         Version     a replaced version, for a while
  * n sorted ~first            Version     a version or a delete marker that is kept for good, the newest first
  * l name                     number      the first number of the one among those whose id is 0
+ * q sorted number            Version     a deleted version, while its delete can be undone
+ * z len name chain           number      of the last among those that reads from this chain of appends
+ * d serial                   DeleteExpiry  of each of those, oldest first
  * e len name chain offset    Extent
  * c sha256                   bytes       that extents share
  * r sha256                   number      of extents that share them
@@ -40,6 +43,7 @@ final class RowKeys {
     static final ByteString STATE = ByteString.copyFromUtf8("s");
     static final ByteString HEADS = ByteString.copyFromUtf8("h");
     static final ByteString HISTORY = ByteString.copyFromUtf8("n");
+    static final ByteString DELETED = ByteString.copyFromUtf8("q");
     static final ByteString STAGED = ByteString.copyFromUtf8("p");
     static final ByteString RECEIPTS = ByteString.copyFromUtf8("i");
     static final ByteString EXPIRED_RECEIPTS = ByteString.copyFromUtf8("y");
@@ -73,16 +77,40 @@ final class RowKeys {
         return historyUnder(name).concat(LOWEST);
     }
 
-    /** UTF-8 has no byte above 0xF4, and {@link #AFTER_TEXT} stays what it is. */
     static ByteString historyUnder(ByteString prefix) {
+        return HISTORY.concat(sorted(prefix));
+    }
+
+    static ByteString deleted(ByteString name, long number) {
+        return deletedOf(name).concat(number(number));
+    }
+
+    static ByteString deletedOf(ByteString name) {
+        return deletedUnder(name).concat(LOWEST);
+    }
+
+    static ByteString deletedUnder(ByteString prefix) {
+        return DELETED.concat(sorted(prefix));
+    }
+
+    static ByteString lastDeletedOfChain(ByteString name, long chain) {
+        return named('z', name, chain);
+    }
+
+    static ByteString deleteExpiry(long serial) {
+        return numbered('d', serial);
+    }
+
+    /** UTF-8 has no byte above 0xF4, and {@link #AFTER_TEXT} stays what it is. */
+    private static ByteString sorted(ByteString prefix) {
         byte[] bytes = prefix.toByteArray();
         for (int i = 0; i < bytes.length; i++) {
             bytes[i] = (byte) Math.min(Byte.toUnsignedInt(bytes[i]) + 1, 0xFF);
         }
-        return HISTORY.concat(UnsafeByteOperations.unsafeWrap(bytes));
+        return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    /** For the row of a head, or one of the history. */
+    /** For the row of a head, of the history or of a kept delete. */
     static ByteString nameIn(ByteString key) {
         if (key.startsWith(HEADS)) {
             return key.substring(HEADS.size());

@@ -56,6 +56,9 @@ final class ShardScan {
             reply.setLastSerial(state.getLastSerial())
                     .addAllStaged(StagedRowConflicts.byRound(unresolvedAmong(staged.get())));
         }
+        if (request.hasDeleted()) {
+            reply.setDroppedDeleteMillis(state.getDroppedDeleteMillis());
+        }
         if (request.getWantsMoment()) {
             reply.setMoment(RecentDeletions.momentOf(range, era, state.getLastSerial()));
         }
@@ -106,7 +109,7 @@ final class ShardScan {
 
     /** A get is far cheaper than a seek, which only the history needs. */
     private Optional<Version> versionOf(ByteString name) {
-        if (!request.getWithHistory()) {
+        if (!request.getWithHistory() && !request.hasDeleted()) {
             return RowDecoder.get(table, RowKeys.head(name), Version.parser());
         }
         var rows = rowsBetween(name, NameRollUp.successorOf(name)).iterator();
@@ -114,6 +117,9 @@ final class ShardScan {
     }
 
     private Iterable<ListedRows.Row> rowsBetween(ByteString from, ByteString end) {
+        if (request.hasDeleted()) {
+            return KeptDeletes.between(table, from, end, request.getDeleted());
+        }
         return ListedRows.between(
                 table,
                 from,
@@ -141,7 +147,7 @@ final class ShardScan {
         }
         Optional<ByteString> common = rollUp.commonPrefixOf(name);
         Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
-        add((common.isEmpty() ? entry.setVersion(asListed(version)) : entry).build());
+        add((common.isEmpty() ? entry.setVersion(request.hasDeleted() ? version : asListed(version)) : entry).build());
         return common.isEmpty() ? Offered.PASSED : Offered.ROLLED_UP;
     }
 

@@ -51,8 +51,8 @@ public final class ShardView {
     /** @param lastSeen where to go on from, unless no row is left */
     public record Versions(List<Kept> kept, Optional<ByteString> lastSeen) {}
 
-    /** A head, or a version of a {@link KeyHistory}. */
-    public record Kept(String name, Version version, boolean isHead) {}
+    /** A head, a version of a {@link KeyHistory}, or one of the {@link KeptDeletes}. */
+    public record Kept(String name, Version version, boolean isHead, boolean isDeleted) {}
 
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
     public ShardView(TableView table, HashRange range, RecoveryEpoch era) {
@@ -127,6 +127,7 @@ public final class ShardView {
         return head.filter(current -> current.getNumber() == number)
                 .or(() -> RowDecoder.get(table, RowKeys.replaced(name, number), Version.parser()))
                 .or(() -> new KeyHistory(table, name).find(number, head))
+                .or(() -> new KeptDeletes(table, name).find(number))
                 .filter(version -> !version.getIsDeleteMarker());
     }
 
@@ -182,6 +183,11 @@ public final class ShardView {
         return versionsAfter(List.of(RowKeys.head(bytes), RowKeys.historyUnder(bytes)), after, limit);
     }
 
+    /** Goes through all heads and histories, and then through the kept deletes. */
+    public Versions versionsAndDeletesAfter(ByteString after, int limit) {
+        return versionsAfter(List.of(RowKeys.HEADS, RowKeys.HISTORY, RowKeys.DELETED), after, limit);
+    }
+
     private Versions versionsAfter(List<ByteString> prefixes, ByteString after, int limit) {
         var kept = new ArrayList<Kept>();
         int seen = 0;
@@ -192,7 +198,8 @@ public final class ShardView {
                     kept.add(new Kept(
                             name.toStringUtf8(),
                             RowDecoder.parse(row.value(), Version.parser()),
-                            row.key().startsWith(RowKeys.HEADS)));
+                            row.key().startsWith(RowKeys.HEADS),
+                            row.key().startsWith(RowKeys.DELETED)));
                 }
                 if (++seen == limit) {
                     return new Versions(kept, Optional.of(row.key()));

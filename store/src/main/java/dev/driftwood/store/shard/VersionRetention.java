@@ -1,6 +1,7 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Version;
@@ -8,7 +9,7 @@ import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
 import java.util.Optional;
 
-/** Decides which of a key's versions a write keeps for good, and which only for the readers that have opened them. */
+/** Decides which of a key's versions a write keeps for good, which as {@link KeptDeletes}, and which only for the readers that have opened them. */
 record VersionRetention(ShardUpdate shard, Write write) {
     /** Whether it is none of the {@link OrphanedObjects}, as far as the write can tell. */
     boolean isVisible(Version version) {
@@ -56,9 +57,7 @@ record VersionRetention(ShardUpdate shard, Write write) {
 
     void displace(Version replaced, long nextChain) {
         if (isVisible(replaced) && (replaced.getIsVersioned() || write.getVersioning() == Versioning.ENABLED)) {
-            long since = Math.max(
-                    write.getReplacedMillis() != 0 ? write.getReplacedMillis() : write.getModifiedMillis(),
-                    Math.max(replaced.getModifiedMillis(), 1));
+            long since = endOf(replaced);
             // A restored write can end a version before its absence began.
             boolean wasAbsent = replaced.getAbsence().getFromMillis() < since;
             keep((wasAbsent ? replaced.toBuilder() : replaced.toBuilder().clearAbsence())
@@ -69,9 +68,32 @@ record VersionRetention(ShardUpdate shard, Write write) {
                 && !OrphanedObjects.isOfADeletedBucket(replaced, bucket())
                 && !shard.table().isCommandFromV40OrEarlier()) {
             keep(replaced);
+        } else if (canBeUndone() && isVisible(replaced) && !replaced.getIsDeleteMarker()) {
+            keepForReaders(replaced);
+            KeptDeletes.keep(
+                    shard,
+                    write.getNameBytes(),
+                    replaced.toBuilder()
+                            .setBucketId(write.getBucketId())
+                            .setNoncurrentMillis(endOf(replaced))
+                            .build());
         } else {
             discard(replaced, nextChain);
         }
+    }
+
+    private long endOf(Version replaced) {
+        return Math.max(
+                write.getReplacedMillis() != 0 ? write.getReplacedMillis() : write.getModifiedMillis(),
+                Math.max(replaced.getModifiedMillis(), 1));
+    }
+
+    /** The system's own objects, such as the parts of uploads, are admitted by no bucket. */
+    private boolean canBeUndone() {
+        return write.hasDelete()
+                && write.hasAdmittedBy()
+                && !write.getIsRestored()
+                && shard.table().commandFormat().compareTo(FormatVersion.V48) >= 0;
     }
 
     private void keep(Version version) {
@@ -90,13 +112,21 @@ record VersionRetention(ShardUpdate shard, Write write) {
         if (version.getIsDeleteMarker()) {
             return;
         }
+        keepForReaders(version);
+        if (version.getChain() != chainInUse && !(mayShareChain(version) && isStillRead(version.getChain()))) {
+            expire(Expiry.newBuilder().setChain(version.getChain()));
+        }
+    }
+
+    private boolean isStillRead(long chain) {
+        return history().readsFrom(chain)
+                || new KeptDeletes(shard.table(), write.getNameBytes()).lastReaderOf(chain) != 0;
+    }
+
+    private void keepForReaders(Version version) {
         keepForAWhile(version, version.getNumber());
         if (version.getFirstNumber() != 0) {
             keepForAWhile(version, version.getFirstNumber());
-        }
-        if (version.getChain() != chainInUse
-                && !(mayShareChain(version) && history().readsFrom(version.getChain()))) {
-            expire(Expiry.newBuilder().setChain(version.getChain()));
         }
     }
 
@@ -108,10 +138,13 @@ record VersionRetention(ShardUpdate shard, Write write) {
     /** Before an append overwrites the bytes of deleted versions, their readers must find them gone. */
     void forgetLongerThan(Version head) {
         ByteString name = write.getNameBytes();
-        for (var row : shard.table()
-                .scan(
-                        RowKeys.replaced(name, KeyHistory.firstNumberOf(head)),
-                        RowKeys.replaced(name, head.getNumber()))) {
+        long first = KeyHistory.firstNumberOf(head);
+        forgetLongerThan(head, RowKeys.replaced(name, first), RowKeys.replaced(name, head.getNumber()));
+        forgetLongerThan(head, RowKeys.deleted(name, first), RowKeys.deleted(name, head.getNumber()));
+    }
+
+    private void forgetLongerThan(Version head, ByteString from, ByteString end) {
+        for (var row : shard.table().scan(from, end)) {
             Version deleted = RowDecoder.parse(row.value(), Version.parser());
             if (deleted.getChain() == head.getChain() && deleted.getSize() > head.getSize()) {
                 shard.table().delete(row.key());

@@ -67,7 +67,7 @@ public final class WriteCommands {
     }
 
     public static Write.Builder put(PutRequest request, Content.Builder content, Instant now) {
-        request.original().map(Original::etag).ifPresent(content::setEtag);
+        request.etag().ifPresent(content::setEtag);
         Write.Builder write = to(request.name(), request.condition(), now)
                 .setPut(content)
                 .setContentType(request.metadata().contentType())

@@ -9,6 +9,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -19,8 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Adds up the bytes of each bucket in the shards that this node leads. It counts in small slices of time, so that writes pay nothing. */
+/** Adds up the bytes of each bucket, and of the kept deletes, in the shards that this node leads. It counts in small slices of time, so that writes pay nothing. */
 public final class BucketUsageMeter implements PeriodicTask.Round {
     public static final String METRIC = "driftwood.bucket.bytes";
     public static final Duration INTERVAL = Duration.ofSeconds(10);
@@ -28,6 +30,10 @@ public final class BucketUsageMeter implements PeriodicTask.Round {
     private static final Duration SLICE = Duration.ofMillis(20);
     private static final int BATCH = 256;
 
+    /** Kept deletes are counted under a name that no bucket can have. */
+    private static final String DELETED = "";
+
+    private final AtomicLong deletedBytes = new AtomicLong();
     private final ShardClient shards;
     private final MonotonicClock clock;
     private final MultiGauge gauge;
@@ -47,6 +53,9 @@ public final class BucketUsageMeter implements PeriodicTask.Round {
         this.clock = clock;
         this.gauge = MultiGauge.builder(METRIC)
                 .description("Of all versions in the shards that this node leads, as last counted")
+                .register(meters);
+        Gauge.builder("driftwood.store.deleted.bytes", deletedBytes::get)
+                .description("Of the deleted objects that are kept in the shards that this node leads, as last counted")
                 .register(meters);
         publish();
     }
@@ -73,11 +82,14 @@ public final class BucketUsageMeter implements PeriodicTask.Round {
             count.begunAtIndex = shards.appliedHere(shard);
         }
         do {
-            ShardView.Versions batch = shards.readHere(shard, (view, _) -> view.versionsAfter("", count.after, BATCH))
+            ShardView.Versions batch = shards.readHere(
+                            shard, (view, _) -> view.versionsAndDeletesAfter(count.after, BATCH))
                     .orElse(new ShardView.Versions(List.of(), Optional.empty()));
             batch.kept()
                     .forEach(kept -> count.soFar.merge(
-                            BucketIds.bucketOf(kept.name()), kept.version().getSize(), Long::sum));
+                            kept.isDeleted() ? DELETED : BucketIds.bucketOf(kept.name()),
+                            kept.version().getSize(),
+                            Long::sum));
             count.after = batch.lastSeen().orElse(ByteString.EMPTY);
         } while (!count.after.isEmpty() && !slice.hasPassed());
         if (count.after.isEmpty()) {
@@ -89,6 +101,8 @@ public final class BucketUsageMeter implements PeriodicTask.Round {
     private void publish() {
         var bytes = new HashMap<>(Map.of(ObjectName.SYSTEM_BUCKET, 0L));
         counts.values().forEach(count -> count.whole.forEach((bucket, size) -> bytes.merge(bucket, size, Long::sum)));
+        deletedBytes.set(bytes.getOrDefault(DELETED, 0L));
+        bytes.remove(DELETED);
         gauge.register(
                 bytes.entrySet().stream()
                         .<MultiGauge.Row<?>>map(

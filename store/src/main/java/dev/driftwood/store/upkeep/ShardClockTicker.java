@@ -34,6 +34,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
     private final ShardId shard;
     private final Duration period;
     private long reading = -1;
+    private long releasedAt = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
     ShardClockTicker(StoreMaintenance.Node node, HomeLiveness homes, ShardId shard) {
@@ -56,6 +57,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
         if (state.isPresent()) {
             reportRoom(state.get());
             tickIfDue(state.get());
+            releaseDeletesIfShortOfRoom(state.get());
         }
     }
 
@@ -85,6 +87,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
                 .setElapsedMillis(elapsed.toMillis())
                 .setKeepReplacedMillis(
                         node.settings().keepReplaced().plus(period).toMillis())
+                .setKeepDeletedMillis(node.settings().keepDeleted().plus(period).toMillis())
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
         List<KeyHash> due = shards.readHere(
                         shard,
@@ -108,6 +111,18 @@ final class ShardClockTicker implements PeriodicTask.Round {
             Cramped.Builder notice =
                     Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);
             shards.propose(shard, Command.newBuilder().setCramped(notice).build(), Deadline.after(PROPOSAL_PATIENCE));
+        }
+    }
+
+    /** Only a tick drops any, so once between two ticks is enough. */
+    private void releaseDeletesIfShortOfRoom(ShardState state) throws NotApplied, OutcomeUnknown {
+        if (state.getClock() != releasedAt
+                && state.getDeletesKept() > Math.max(state.getDeletesReleased(), state.getDeletesDropped())
+                && node.shelf().disks().isShortOfRoom()
+                && isVoter()) {
+            shards.propose(
+                    shard, Command.newBuilder().setReleaseDeletes(true).build(), Deadline.after(PROPOSAL_PATIENCE));
+            releasedAt = state.getClock();
         }
     }
 

@@ -66,7 +66,18 @@ abstract class ListingScenario {
         tellTheMap();
         Duration hour = Duration.ofHours(1);
         var settings = new StoreSettings(
-                new DiskFolders(folder.resolve("objects")), 512 * MIB, 16 * MIB, 0, 0, hour, hour, 0, MIB, MIB, hour);
+                new DiskFolders(folder.resolve("objects")),
+                512 * MIB,
+                16 * MIB,
+                0,
+                0,
+                hour,
+                hour,
+                hour,
+                0,
+                MIB,
+                MIB,
+                hour);
         store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), shards, meters);
         store.resolveRoundsAt(homes);
         listings = store.listings();

@@ -1,0 +1,247 @@
+package dev.driftwood.cli.backup;
+
+import dev.driftwood.cli.client.Replies;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.tooling.Json;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Takes one bucket's objects back to a time, from their versions and from the deletes that the cluster keeps. Unless versioning is
+ * enabled, a write would destroy what it replaces, so then only absent keys are written.
+ */
+final class UndeleteRun {
+    private static final String IF_VERSION = "X-Driftwood-If-Version";
+    private static final int NOT_FOUND = 404;
+    private static final int PRECONDITION_FAILED = 412;
+    private static final Duration USUAL_SKEW = Duration.ofSeconds(5);
+
+    /** A node whose clock is wrong by no more than this dates writes by it. */
+    private static final Duration DATE_TOLERANCE = Duration.ofSeconds(2);
+
+    private final Nodes nodes;
+    private final String bucket;
+    private final long millis;
+    private final boolean isDryRun;
+    private final boolean isVersioned;
+    private final boolean hasHistories;
+    private long droppedMillis;
+
+    enum Change {
+        RESTORED,
+        HIDDEN,
+        NONE,
+        /** The version of that time is not kept, or the dates do not show which it is, so the object is left alone. */
+        UNKNOWN
+    }
+
+    /** A key's first kept delete after the time, or else its last. Its version became noncurrent by that delete. */
+    record Deleted(Version version, long lastDeleted) {}
+
+    record Page(List<Deleted> objects, boolean more, String after, long droppedMillis) {}
+
+    UndeleteRun(Nodes nodes, String bucket, long millis, boolean isDryRun) {
+        this.nodes = nodes;
+        this.bucket = bucket;
+        this.millis = millis;
+        this.isDryRun = isDryRun;
+        String versioning = Replies.require(
+                        nodes.send(node -> node.send("GET", NodeClient.path(bucket) + "?versioning")))
+                .text();
+        isVersioned = versioning.contains("<Status>Enabled<");
+        hasHistories = versioning.contains("<Status>");
+    }
+
+    Map<Change, Long> putBack(String prefix) {
+        Map<Change, Long> counts = new EnumMap<>(Change.class);
+        Consumer<Change> count = change -> counts.merge(change, 1L, Long::sum);
+        Set<String> done = new HashSet<>();
+        try (var progress = new Progress("went through", " so far")) {
+            deletedUnder(prefix)
+                    .filter(deleted -> deleted.version().noncurrentMillis() >= millis - DATE_TOLERANCE.toMillis())
+                    .peek(deleted -> {
+                        progress.add(deleted.version());
+                        if (hasHistories) {
+                            done.add(deleted.version().key());
+                        }
+                    })
+                    .gather(nodes.concurrently(deleted -> {
+                        String key = deleted.version().key();
+                        return putBack(key, nodes.versionsOf(bucket, key), Optional.of(deleted));
+                    }))
+                    .forEach(count);
+            if (hasHistories) {
+                nodes.versions(bucket, prefix)
+                        .filter(version -> !done.contains(version.key()))
+                        .peek(progress::add)
+                        .gather(Version.byObject(Version::key))
+                        .gather(nodes.concurrently(
+                                versions -> putBack(versions.getFirst().key(), versions, Optional.empty())))
+                        .forEach(count);
+            }
+        }
+        return counts;
+    }
+
+    /** After the run. A shard knows this only of all its buckets together, so it says nothing about one whose deletes are versions. */
+    Optional<Instant> mayLackDeletesUntil() {
+        return Optional.of(Instant.ofEpochMilli(droppedMillis))
+                .filter(_ -> !isVersioned && droppedMillis > Math.max(0, millis));
+    }
+
+    private Stream<Deleted> deletedUnder(String prefix) {
+        return Stream.iterate(
+                        Optional.of(new Page(List.of(), true, "", 0)),
+                        Optional::isPresent,
+                        page -> page.filter(Page::more).map(last -> pageAfter(prefix, last.after())))
+                .flatMap(page -> page.orElseThrow().objects().stream());
+    }
+
+    private Page pageAfter(String prefix, String after) {
+        String target = deletes() + "&prefix=" + NodeClient.escape(prefix) + "&after=" + NodeClient.escape(after);
+        Page page = Json.parse(
+                Replies.require(nodes.send(node -> node.send("GET", target))).text(), Page.class);
+        droppedMillis = Math.max(droppedMillis, page.droppedMillis());
+        return page;
+    }
+
+    private String deletes() {
+        return "/v1/backup/deleted" + NodeClient.path(bucket) + "?since=" + Math.max(0, millis);
+    }
+
+    private Change putBack(String key, List<Version> newestFirst, Optional<Deleted> deleted) {
+        if (Stream.concat(newestFirst.stream(), deleted.map(Deleted::version).stream())
+                .flatMapToLong(version -> LongStream.of(version.modifiedMillis(), version.noncurrentMillis()))
+                .anyMatch(date -> Math.abs(date - millis) <= DATE_TOLERANCE.toMillis())) {
+            say(
+                    key,
+                    "changed within " + DATE_TOLERANCE.toSeconds()
+                            + " s of that time, and clocks can differ by as much");
+        }
+        return decide(key, newestFirst, deleted.filter(kept -> kept.version().noncurrentMillis() > millis));
+    }
+
+    private Change decide(String key, List<Version> newestFirst, Optional<Deleted> deleted) {
+        Optional<Version> last = newestFirst.stream()
+                .filter(version -> version.modifiedMillis() <= millis)
+                .findFirst();
+        if (!isVersioned) {
+            return fillIfAbsent(key, newestFirst, deleted);
+        } else if (deleted.isPresent()
+                && last.map(version -> version.mayHaveGivenWayAt(millis)).orElse(true)) {
+            return change(key, newestFirst, deleted.map(Deleted::version), deleted);
+        } else if (newestFirst.isEmpty()) {
+            return Change.NONE;
+        }
+        Version oldest = newestFirst.getLast();
+        // A date that has yet to come is a wrong clock's, and does not show that its version came after that time.
+        long present = Instant.now().plus(USUAL_SKEW).toEpochMilli();
+        boolean isNextMisdated = newestFirst.reversed().stream()
+                .filter(version -> version.modifiedMillis() > millis)
+                .limit(1)
+                .anyMatch(next -> next.modifiedMillis() > present);
+        // A version without an id has destroyed whatever it replaced.
+        if (isNextMisdated
+                || last.map(version -> version.mayHaveGivenWayAt(millis))
+                        .orElse(oldest.versionId() == 0 || oldest.hadPredecessor())) {
+            System.err.println("driftwood: cannot tell what " + Json.compact(bucket + "/" + key) + " was at that time");
+            return Change.UNKNOWN;
+        }
+        return change(key, newestFirst, last.filter(version -> !version.isDeleteMarker()), deleted);
+    }
+
+    /** It takes the version that was the first to end after that time. */
+    private Change fillIfAbsent(String key, List<Version> newestFirst, Optional<Deleted> deleted) {
+        Optional<Version> then = Stream.concat(newestFirst.stream(), deleted.map(Deleted::version).stream())
+                .filter(version -> !version.isDeleteMarker() && version.noncurrentMillis() > millis)
+                .min(Comparator.comparingLong(Version::noncurrentMillis));
+        Optional<Version> now = currentOf(newestFirst);
+        if (then.isEmpty() || now.filter(then.get()::looksLike).isPresent()) {
+            return Change.NONE;
+        } else if (now.isPresent()) {
+            say(key, "has been written again, and is left as it is");
+            return Change.NONE;
+        } else if (newestFirst.stream()
+                .anyMatch(old -> old.versionId() == 0 && !old.isDeleteMarker() && !old.equals(then.get()))) {
+            say(key, "has an old version without an id, which a write would destroy. Enable versioning first");
+            return Change.UNKNOWN;
+        }
+        return change(key, newestFirst, then, deleted);
+    }
+
+    /** @param then what the key is to have, or nothing if it is to be hidden */
+    private Change change(String key, List<Version> newestFirst, Optional<Version> then, Optional<Deleted> deleted) {
+        Optional<Version> now = currentOf(newestFirst);
+        if (then.map(wanted -> now.filter(wanted::looksLike).isPresent()).orElse(now.isEmpty())) {
+            return Change.NONE;
+        }
+        if (!isDryRun) {
+            Optional<Deleted> source = deleted.filter(kept -> then.equals(Optional.of(kept.version())));
+            Response reply = nodes.send(node ->
+                    source.isPresent() ? undo(node, source.get(), now) : replace(node, newestFirst.getFirst(), then));
+            // An earlier send may have applied, or another client may have written.
+            // A condition on a key that is now hidden gives 404, as does a source that is gone.
+            boolean isRefused = reply.status() == PRECONDITION_FAILED || reply.status() == NOT_FOUND;
+            List<Version> since = isRefused ? nodes.versionsOf(bucket, key) : newestFirst;
+            if (isRefused && source.isPresent() && since.equals(newestFirst)) {
+                say(key, "has been deleted again meanwhile, or is no longer kept");
+                return Change.UNKNOWN;
+            } else if (reply.status() != PRECONDITION_FAILED && since.equals(newestFirst)) {
+                Replies.require(reply);
+            } else if (decide(key, since, deleted) == Change.UNKNOWN) {
+                return Change.UNKNOWN;
+            }
+        }
+        if (then.filter(version -> version.modifiedMillis() > millis).isPresent()) {
+            say(key, "was written after that time, and comes back as it was when it was deleted");
+        }
+        return then.isPresent() ? Change.RESTORED : Change.HIDDEN;
+    }
+
+    private static Optional<Version> currentOf(List<Version> newestFirst) {
+        return newestFirst.stream().findFirst().filter(version -> !version.isDeleteMarker());
+    }
+
+    private Response undo(NodeClient node, Deleted deleted, Optional<Version> now) {
+        return Nodes.forBytes(node, deleted.version().size())
+                .send(
+                        "POST",
+                        deletes() + "&key="
+                                + NodeClient.escape(deleted.version().key()) + "&last_deleted="
+                                + deleted.lastDeleted() + "&replaces="
+                                + now.map(Version::number).orElse(0L));
+    }
+
+    /** A send that got no reply may apply long after this command has ended, so it names the only version that it may replace. */
+    private Response replace(NodeClient node, Version now, Optional<Version> then) {
+        String path = NodeClient.path(bucket + "/" + now.key());
+        String number = Long.toString(now.number());
+        if (then.isEmpty()) {
+            return node.send("DELETE", path, IF_VERSION, number);
+        }
+        long id = then.get().versionId();
+        return Nodes.forBytes(node, then.get().size())
+                .send(
+                        "PUT",
+                        path,
+                        IF_VERSION,
+                        number,
+                        "x-amz-copy-source",
+                        path + "?versionId=" + (id == 0 ? "null" : id));
+    }
+
+    private void say(String key, String what) {
+        System.err.println("driftwood: " + Json.compact(bucket + "/" + key) + " " + what);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.DeleteExpiry;
+import dev.driftwood.store.wire.DeletedAfter;
+import dev.driftwood.store.wire.Version;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The versions of a key that deletes have removed, and that are kept so that those can be undone. Each has the date of its delete as the
+ * time at which it became noncurrent.
+ *
+ * <p><b>Why they are hidden.</b> They have rows of their own, which no look-up of a key and no listing of objects or versions reads.
+ *
+ * <p><b>Why their bytes stay.</b> Their chains of extents stay, and with them the rows by which files are repaired, moved and spared.
+ * They are dropped in the order of their deletes, so the last that reads from a chain answers for it.
+ */
+record KeptDeletes(TableView table, ByteString name) {
+    /** @param version a head, with the bucket and the date of its delete */
+    static void keep(ShardUpdate shard, ByteString name, Version version) {
+        boolean isAppendedTo = version.getChain() != version.getNumber();
+        if (isAppendedTo) {
+            shard.table()
+                    .put(RowKeys.lastDeletedOfChain(name, version.getChain()), RowKeys.number(version.getNumber()));
+        }
+        DeleteExpiry expiry = DeleteExpiry.newBuilder()
+                .setSince(shard.state().getClock())
+                .setNameBytes(name)
+                .setVersion(version.getNumber())
+                .setChain(version.getChain())
+                .setSharesChain(isAppendedTo && new KeyHistory(shard.table(), name).readsFrom(version.getChain()))
+                .setDeletedMillis(version.getNoncurrentMillis())
+                .build();
+        shard.state().setDeletesKept(shard.state().getDeletesKept() + 1);
+        shard.table().put(RowKeys.deleteExpiry(shard.state().getDeletesKept()), expiry.toByteString());
+        shard.table().put(RowKeys.deleted(name, version.getNumber()), version.toByteString());
+    }
+
+    Optional<Version> find(long number) {
+        return RowDecoder.get(table, RowKeys.deleted(name, number), Version.parser());
+    }
+
+    /** The number of the last that reads from a chain which other versions may share, or 0. */
+    long lastReaderOf(long chain) {
+        return RowDecoder.number(table, RowKeys.lastDeletedOfChain(name, chain), 0);
+    }
+
+    /** One row for each key. It seeks, since a key can be deleted a million times in a day. */
+    static Iterable<ListedRows.Row> between(TableView table, ByteString from, ByteString end, DeletedAfter wanted) {
+        ByteString last = RowKeys.deletedUnder(end);
+        return () -> Stream.iterate(
+                        ListedRows.first(table, RowKeys.deletedUnder(from), last),
+                        Optional::isPresent,
+                        row -> ListedRows.first(
+                                table,
+                                TableView.endOf(
+                                        RowKeys.deletedOf(row.orElseThrow().name())),
+                                last))
+                .map(Optional::orElseThrow)
+                .map(oldest -> new ListedRows.Row(
+                        oldest.name(), new KeptDeletes(table, oldest.name()).choose(oldest.version(), wanted)))
+                .iterator();
+    }
+
+    /** A key's numbers rise with the dates of its deletes, and from one bucket of a name to the next. */
+    private Version choose(Version oldest, DeletedAfter wanted) {
+        Version newest = ListedRows.Row.of(
+                        table.floor(RowKeys.deleted(name, Long.MAX_VALUE)).orElseThrow())
+                .version();
+        if (newest.getBucketId() != wanted.getBucketId()) {
+            return Version.getDefaultInstance();
+        }
+        Predicate<Version> isAfter = version ->
+                version.getBucketId() == wanted.getBucketId() && version.getNoncurrentMillis() > wanted.getMillis();
+        Version first = newest;
+        for (long low = oldest.getNumber(), high = newest.getNumber(); low < high; ) {
+            long middle = low + (high - low) / 2;
+            Version next = ListedRows.first(table, RowKeys.deleted(name, middle), RowKeys.deleted(name, Long.MAX_VALUE))
+                    .orElseThrow()
+                    .version();
+            if (isAfter.test(next)) {
+                first = next;
+                high = middle;
+            } else {
+                low = next.getNumber() + 1;
+            }
+        }
+        // It is of the bucket that was asked for, so the scan need not ask whether it is an orphan.
+        return first.toBuilder()
+                .clearBucketId()
+                .clearMadeFrom()
+                .setLastDeleted(newest.getNumber())
+                .build();
+    }
+}
