@@ -32,8 +32,10 @@ class CollectionTest {
 
     @BeforeAll
     static void start() {
-        cluster = LAB.start(
-                ClusterSpec.of(3, 1).withSetting("store.keep_replaced", "2s").withSetting("store.upload_life", "3s"));
+        cluster = LAB.start(ClusterSpec.of(3, 1)
+                .withSetting("store.keep_replaced", "2s")
+                .withSetting("store.keep_deleted", "3s")
+                .withSetting("store.upload_life", "3s"));
         box = Box.on(cluster);
         gateway = cluster.node("c0");
         holders = Holder.allOf(cluster);
