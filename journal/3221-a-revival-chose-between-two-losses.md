@@ -19,3 +19,4 @@ The plan that is made after the fences obeys the same rule. A sound copy that ha
 **Tests.** `RetiredCopiesTest.aRevivalChangesNothingUntilTheOperatorChoosesBetweenADamagedCopyAndAnOlderOne`, `aDamagedCopyThatIsChosenGivesItsLaterWrites` and `aDamagedCopyNeedsNoChoiceIfASoundOneHasAsMuch`.
 
 **Cost.** Where the salvage kept both the later writes and the damaged objects, those objects must now come from a backup.
+With three holders that takes three faults. A cluster of two, which outlives no lost disk by itself, gets there with a restored node and damage beyond parity on the other.

@@ -166,7 +166,7 @@ public final class ReviveCommand implements Runnable {
                     "%s.%n  Choose with --use-damaged %2$s or --use-sound %2$s%n",
                     choice.path("copies").asText(), choice.path("group").asText());
         }
-        if (!plan.path("banned").isEmpty()) {
+        if (!plan.path("banned").isEmpty() && plan.path("choices").isEmpty()) {
             System.out.println("Banned for good: " + listed(plan.path("banned")));
         }
         if (!plan.path("without_copy").isEmpty()) {

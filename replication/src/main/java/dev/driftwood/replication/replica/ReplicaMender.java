@@ -75,13 +75,8 @@ final class ReplicaMender implements AutoCloseable {
         this.replicas = replicas;
         this.clock = clock;
         this.guard = guard;
-        scratch = scratchOf(host);
+        scratch = host.identity().stateDir().resolve("mending");
         lender = new CopyLender(host, scratch, clock);
-    }
-
-    /** It is emptied at each start. */
-    static Path scratchOf(ReplicaHost host) {
-        return host.identity().stateDir().resolve("mending");
     }
 
     void serve() {
