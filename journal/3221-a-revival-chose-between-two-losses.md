@@ -18,5 +18,8 @@ The plan that is made after the fences obeys the same rule. A sound copy that ha
 
 **Tests.** `RetiredCopiesTest.aRevivalChangesNothingUntilTheOperatorChoosesBetweenADamagedCopyAndAnOlderOne`, `aDamagedCopyThatIsChosenGivesItsLaterWrites` and `aDamagedCopyNeedsNoChoiceIfASoundOneHasAsMuch`.
 
+On real nodes `--use-damaged` left 5 of 98 objects unreadable, and deleting them and `restore --prefix` brought all back. That cluster had not settled 120 s later,
+probably because the damaged versions were not yet collected.
+
 **Cost.** Where the salvage kept both the later writes and the damaged objects, those objects must now come from a backup.
 With three holders that takes three faults. A cluster of two, which outlives no lost disk by itself, gets there with a restored node and damage beyond parity on the other.
