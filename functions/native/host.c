@@ -5,7 +5,7 @@
 //
 // It has only the calls that the shipped functions make, and every object is at version 1. A failure
 // prints "CODE: MESSAGE" to standard error, and a success prints "cpu_ns N" there. It is like a cluster whose
-// reuse is off, unless it is given a folder for renditions, which must be emptied when an object changes.
+// intermediates are off, unless it is given a folder for renditions, which must be emptied when an object changes.
 
 #include <driftwood.h>
 #include <errno.h>

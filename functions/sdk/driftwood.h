@@ -144,7 +144,7 @@ static inline dw_object dw_open_rendition(const char *function, const char *sour
 }
 
 /*
- * The same for a rendition that only saves work. It is false while the setting `reuse` is off, and if the function is missing,
+ * The same for a rendition that only saves work. It is false while the setting `intermediates` is off, and if the function is missing,
  * may not be invoked or fails. It never depends on whether the rendition happens to be kept.
  */
 static inline bool dw_try_open_rendition(const char *function, const char *source, const char *options, dw_object *object) {

@@ -8,5 +8,5 @@
 bool intermediate_make_if_asked(void);
 
 // Makes the renditions from the source's intermediate, unless any of them needs the source. Returns whether it did. That
-// depends only on them, the source and the setting `reuse`.
+// depends only on them, the source and the setting `intermediates`.
 bool intermediate_render(reader *source, rendition renditions[], int count);

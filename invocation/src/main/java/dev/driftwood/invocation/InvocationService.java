@@ -103,6 +103,7 @@ public final class InvocationService implements AutoCloseable {
             PlacementPolicy placement,
             EngineChoice engine,
             boolean reuse,
+            boolean intermediates,
             long memoryBytes,
             long compilerBytes,
             int cores,
@@ -209,7 +210,7 @@ public final class InvocationService implements AutoCloseable {
                 metrics);
         var dependencies = new RenditionDependencies(store, functions.functions()::resolve);
         var reuse = new PrefixSharing(settings.reuse(), reuseBytes, transport, dependencies, metrics);
-        var opened = new OpenedRenditions(settings.reuse(), functions.functions());
+        var opened = new OpenedRenditions(settings.intermediates(), functions.functions());
         placement = new SwitchablePlacement(
                 settings.placement(), new RenditionLoadView(peerLoadTable, transport.self(), opened::isCopiedHere));
         var handler = new EffectHandler(
@@ -287,7 +288,7 @@ public final class InvocationService implements AutoCloseable {
                 lostWrites::checked);
         renditions = new Renditions(
                 settings.renditions(),
-                settings.reuse(),
+                settings.intermediates(),
                 cluster,
                 functions.functions(),
                 new Renderer(invocations, drafts, metrics),

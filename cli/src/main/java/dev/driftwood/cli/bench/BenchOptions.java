@@ -182,8 +182,9 @@ final class BenchOptions {
         if ((spec.uplink() != null || spec.memory() != null) && !HostPrivileges.overNetwork()) {
             throw new CommandException("shaped racks and memory caps need root. Without it, add --unshaped --uncapped");
         }
-        if (!"off".equals(spec.settings().get("reuse"))) {
-            throw new CommandException("benchmarks turn reuse on where they mean to; leave --reuse out");
+        if (!"off".equals(spec.settings().get("reuse")) || spec.settings().containsKey("intermediates")) {
+            throw new CommandException(
+                    "benchmarks turn reuse on where they mean to; leave --reuse out, and the setting intermediates");
         }
         return spec;
     }

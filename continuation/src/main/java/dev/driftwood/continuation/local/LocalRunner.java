@@ -54,7 +54,7 @@ public final class LocalRunner {
         return new LocalRunner(function, objects, true, false);
     }
 
-    /** Also makes the function's optional renditions, as a cluster does whose reuse is on. None is kept. */
+    /** Also makes the function's optional renditions, as a cluster does whose intermediates are on. None is kept. */
     public LocalRunner withReuse() {
         return new LocalRunner(function, objects, moving, true);
     }

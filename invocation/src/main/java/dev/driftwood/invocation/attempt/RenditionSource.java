@@ -21,7 +21,7 @@ public interface RenditionSource {
     /** Another try may succeed. */
     record Unavailable(String why) implements Opening {}
 
-    /** Whether the setting {@code reuse} is on. A rendition goes by its id, so it has the same bytes on every node. */
+    /** Whether the setting {@code intermediates} is on. A rendition goes by its id, so it has the same bytes on every node. */
     boolean mayReuse(Request request);
 
     Optional<Code> functionNamed(String name);

@@ -28,7 +28,7 @@ public final class NativeRun {
         return of(job, objects, Checkout.root(), Optional.empty());
     }
 
-    /** @param renditions where it keeps intermediates, if it is to be like a cluster whose reuse is on */
+    /** @param renditions where it keeps intermediates, if it is to be like a cluster that makes them */
     static NativeRun of(Job job, Path objects, Path checkout, Optional<Path> renditions) {
         Request request = job.to("native-" + UUID.randomUUID() + "/output", 0);
         Path program = checkout.resolve("build/native").resolve(job.function());

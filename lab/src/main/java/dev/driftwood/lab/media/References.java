@@ -49,7 +49,7 @@ public final class References {
         this.renditions = renditions;
     }
 
-    /** Those for a cluster whose reuse is on, where a small picture of a large photo is made of its intermediate. */
+    /** Those for a cluster whose intermediates are on, where a small picture of a large photo is made of its intermediate. */
     public References withReuse() {
         Path folder = corpus.folder().resolve("renditions");
         Folders.delete(folder);

@@ -184,6 +184,31 @@ class OpenedRenditionsTest {
         assertThat(computed() - before).isGreaterThanOrEqualTo(2);
     }
 
+    @Test
+    @Order(Order.DEFAULT + 3)
+    void intermediatesAreSharedOrNotWhateverReuseIs() {
+        LabNode node = nodes().getLast();
+        owner.put("test/apart", "text").orThrow();
+        Supplier<String> optional =
+                () -> outputOf(call(owner, "test/apart", Map.of("function", "shout", "optional", true)));
+        node.stop();
+        node.setSetting("reuse", "on")
+                .setSetting("intermediates", "off")
+                .start()
+                .awaitReady();
+        assertThat(optional.get()).isEqualTo("declined");
+
+        node.stop();
+        node.setSetting("reuse", "off")
+                .setSetting("intermediates", "on")
+                .start()
+                .awaitReady();
+        assertThat(optional.get()).isEqualTo("TEXT");
+        double before = computed();
+        assertThat(optional.get()).isEqualTo("TEXT");
+        assertThat(computed()).isEqualTo(before);
+    }
+
     private static InvocationReply call(NodeClient through, String source, Map<String, Object> options) {
         String id = UUID.randomUUID().toString();
         var arguments = new HashMap<>(options);

@@ -140,10 +140,12 @@ public record NodeConfig(
 
     private static InvocationService.Settings functions(ConfigFile file, Path dataDir, MemoryPlan memory)
             throws BadConfiguration {
+        boolean reuse = file.valueOr("on", Setting.REUSE, SettingParsers::onOrOff);
         return new InvocationService.Settings(
                 file.valueOr("adaptive", Setting.PLACEMENT, SettingParsers.oneOf(PlacementPolicy.class)),
                 file.optional(Setting.ENGINE, NodeConfig::engine).orElse(EngineChoice.NATIVE),
-                file.valueOr("on", Setting.REUSE, SettingParsers::onOrOff),
+                reuse,
+                file.optional(Setting.INTERMEDIATES, SettingParsers::onOrOff).orElse(reuse),
                 memory.bytesFor(MemoryShare.FUNCTIONS),
                 memory.compilerBytes(),
                 Runtime.getRuntime().availableProcessors(),

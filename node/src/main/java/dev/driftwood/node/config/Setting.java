@@ -65,6 +65,7 @@ enum Setting {
     PLACEMENT("placement"),
     ENGINE("engine"),
     REUSE("reuse"),
+    INTERMEDIATES("intermediates"),
     KEEP_RECORDS("invocation.keep_records"),
     RENDITIONS_CACHE("renditions.cache"),
     RENDITIONS_KEEP("renditions.keep"),

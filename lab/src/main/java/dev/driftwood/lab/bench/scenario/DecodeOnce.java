@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 
 /**
  * The mix while the cluster keeps each photo's intermediate. Every call has a size of its own, so no result can be reused, and
- * some are the first for their object. This is no goodput, which is measured with reuse off. It restarts the nodes to turn that on.
+ * some are the first for their object. This is no goodput, which is measured without intermediates. It restarts the nodes to turn them on.
  */
 final class DecodeOnce {
     private static final String ROW = "once";
@@ -68,7 +68,7 @@ final class DecodeOnce {
     List<Finding> run() {
         List<LabNode> nodes = rig.lab().nodes();
         nodes.forEach(LabNode::stop);
-        nodes.forEach(node -> node.setSetting("reuse", "on").start());
+        nodes.forEach(node -> node.setSetting("intermediates", "on").start());
         nodes.forEach(LabNode::awaitReady);
         rig.warmUp(new Traffic(rig.nodes(), drawn -> draw(drawn, UnaryOperator.identity())));
         readEveryPhoto();

@@ -36,7 +36,7 @@ public final class MediaScenario {
         SUSTAINED,
         FIRST,
         KILL,
-        /** It comes last, because it leaves reuse on. */
+        /** It comes last, because it leaves intermediates on. */
         ONCE
     }
 
