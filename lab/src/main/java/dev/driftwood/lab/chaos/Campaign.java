@@ -35,6 +35,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
         return unhurried(storage, compute)
                 .withSetting("cluster.lost_after", FaultableCluster.LOST_AFTER.toSeconds() + "s")
                 .withSetting("store.keep_replaced", "90s")
+                .withSetting("store.keep_deleted", "120s")
                 .withSetting("store.upload_life", "90s")
                 .withSetting("store.scrub_pause", "20s");
     }

@@ -20,8 +20,9 @@ final class OutputLifetime {
     private static final Duration TIME_TO_FREE = Duration.ofMinutes(5);
     private static final double ALL_BUT_NOTHING = 0.99;
 
-    static final ClusterSpec CLUSTER =
-            ClusterSpec.of(1, 0).withSetting("store.keep_replaced", KEEP_REPLACED.toSeconds() + "s");
+    static final ClusterSpec CLUSTER = ClusterSpec.of(1, 0)
+            .withSetting("store.keep_replaced", KEEP_REPLACED.toSeconds() + "s")
+            .withSetting("store.keep_deleted", KEEP_REPLACED.toSeconds() + "s");
 
     private OutputLifetime() {}
 

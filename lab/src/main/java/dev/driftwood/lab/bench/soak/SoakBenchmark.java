@@ -62,7 +62,8 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         String life = Math.max(SHORTEST_LIFE_SECONDS, length.toSeconds() / LIVES_IN_A_RUN) + "s";
         // These modules are never seen again, so they stay out of the checkout's cache.
         ClusterSpec changed = spec.withJvmOptions("-D" + PreparedCache.PROPERTY + "=" + dir.resolve("prepared"));
-        for (String setting : List.of("invocation.keep_records", "store.keep_replaced", "store.upload_life")) {
+        for (String setting :
+                List.of("invocation.keep_records", "store.keep_replaced", "store.keep_deleted", "store.upload_life")) {
             changed = changed.withSetting(setting, spec.settings().getOrDefault(setting, life));
         }
         return changed;
