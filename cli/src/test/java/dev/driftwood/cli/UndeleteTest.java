@@ -165,6 +165,30 @@ class UndeleteTest {
         assertThat(node.get("late/a").status()).isEqualTo(404);
     }
 
+    @Test
+    void itFailsIfDeletesSinceThatTimeAreNoLongerKept() {
+        try (var brief = new Terminal()) {
+            ClusterSpec spec = ClusterSpec.of(1, 0)
+                    .withSetting("store.keep_replaced", "1s")
+                    .withSetting("store.keep_deleted", "1s");
+            NodeClient client =
+                    LocalCluster.createDetached(brief.dir(), spec).start().client();
+            client.createBucket("brief").orThrow();
+            client.put("brief/a", "old").orThrow();
+            String before = moment();
+            client.delete("brief/a").orThrow();
+            await().atMost(PATIENCE)
+                    .until(() -> client.send("GET", "/v1/backup/deleted/brief")
+                            .orThrow()
+                            .json()
+                            .path("objects")
+                            .isEmpty());
+
+            assertThat(brief.fails("undelete", "brief", "--at", before)).contains("may no longer be kept");
+            brief.succeeds("undelete", "brief", "--at", moment());
+        }
+    }
+
     /** No write before this call or after it has the same date. */
     private static String moment() {
         Instant moment = Instant.now().plusMillis(1);

@@ -68,6 +68,20 @@ class LifecycleTest extends StoreScenario {
     }
 
     @Test
+    void anExpiryCanBeUndone() {
+        set(RULE);
+
+        enforce();
+
+        assertThat(keys()).isEmpty();
+        assertThat(a.store()
+                        .listings()
+                        .deletedAfter(a.store().bucket("box", deadline()).orElseThrow(), 0)
+                        .find(OLD.key(), deadline()))
+                .isPresent();
+    }
+
+    @Test
     void aVersionThatIsWrittenAfterTheJudgementStays() {
         set(RULE);
         enforceWithTheDeleteHeldUpWhile(() -> writeNow(OLD));

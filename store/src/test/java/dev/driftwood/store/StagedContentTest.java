@@ -123,6 +123,40 @@ class StagedContentTest extends StoreScenario {
     }
 
     @Test
+    void whatARoundDeletesIsKeptAndMovesWithItsShard() {
+        a.store().createBucket("box", deadline());
+        var name = ObjectName.parse("box/photo");
+        a.store()
+                .write(
+                        new Mutation.Put(name, ByteString.copyFrom(CONTENT), Metadata.NONE, Condition.ALWAYS),
+                        deadline());
+        var delete = new Change(name, Optional.empty(), new KeyEdit.Delete(), 0);
+        // Nobody applies the row, so the search for kept deletes must.
+        rig.homes.commit(stage(outsider.store().commits().prepare(ChangeSet.of(List.of(delete)), deadline())));
+        var deleted = outsider.store()
+                .listings()
+                .deletedAfter(outsider.store().bucket("box", deadline()).orElseThrow(), 0);
+        long number = deleted.list("", "", 1, deadline())
+                .objects()
+                .getFirst()
+                .version()
+                .version();
+
+        rig.setRoster(ids(a, b, c), outsider.id());
+        outsider.store().start();
+        eventually().until(outsider.groups()::mayBePromoted);
+        rig.setRoster(ids(outsider));
+        List.of(a, b, c).forEach(Node::kill);
+
+        assertThat(outsider.store().open(name, deadline())).isEmpty();
+        ByteBuffer bytes = ByteBuffer.allocate(CONTENT.length);
+        try (var reader = outsider.store().reader(name, number)) {
+            assertThat(reader.read(0, bytes, deadline())).isEqualTo(CONTENT.length);
+        }
+        assertThat(bytes.array()).isEqualTo(CONTENT);
+    }
+
+    @Test
     void droppingALateRowDoesNotTakeItsFileFromTheRoundThatFollowed() {
         var append = new Change(NAME, Optional.empty(), new KeyEdit.Append(List.of(upload(NAME))), 0);
         ChangeSet changes = ChangeSet.of(List.of(append));
