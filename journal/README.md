@@ -75,6 +75,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2063](2063-vector-kernels-for-lame.md) | Vector kernels for LAME | |
 | [2080](2080-lanes-take-their-steps-in-turn.md) | A JPEG's lanes take their steps in turn | |
 | [2081](2081-text-gets-no-intermediate.md) | Text gets no intermediate | |
+| [3501](3501-what-real-photos-cost.md) | What real photos cost | |
 
 ## Invocations, placement and overload
 

@@ -1,0 +1,49 @@
+# What real photos cost
+
+These are of a37c69a0's code, in CPU ms of the native build, as single runs on a busy Zen 5 where the same call varied by up to a factor of two. The photos are samples of Immich,
+pillow_heif and exif-samples. Each result is a JPEG.
+
+| Source | 160 pixels | 1,024 | 2,048 | 2,560 |
+|---|---|---|---|---|
+| Four iPhones' HEICs of 12 megapixels | 61 to 121 | 61 to 114 | 75 to 135 | **249 to 348** |
+| A camera's 10-bit HLG HEIC of 24 | **1,919** | 2,057 | 2,123 | 2,156 |
+| Two cameras' other HEICs, which go to FFmpeg | 408, 887 | 371, 956 | 386, 988 | 380, 1,025 |
+| Four phones' JPEGs | 10 to 16 | 15 to 31 | 32 to 66 | 47 to 86 |
+
+Of the HLG photo's time at 2,048, `tone_map_pixel` had 34% and `tile_deep_row` 21%. Both are scalar, and see every pixel of the source.
+
+## WebP and AVIF
+
+At 2,048 pixels, two photos took 70 and 117 ms as JPEG, 384 and 312 as WebP, and 1,528 and 824 as AVIF. The encoders' own options, by Debian's `cwebp` and `avifenc` on one or two pictures:
+
+| Option | CPU | Bytes | dB |
+|---|---|---|---|
+| WebP's effort 1, for 2 | 0.65 | +18% | +0.2 |
+| AVIF's speed 9, for 8 | 0.32 | +10% | 0 |
+| `disable-trellis-quant` | 0.85, 0.73 | +7%, 0 | +0.4, -0.1 |
+| `use-intra-dct-only` | 0.86, 0.83 | +2%, 0 | 0, -0.1 |
+
+The last two are within the noise: options that changed no byte gave 0.67 to 1.04. The first two buy CPU once with bytes on every download, so the options stay. AVIF in the sandbox
+took 277 ms where Debian's build took 115, since ours has no vector kernels and is built for size. That is the gap to close.
+
+## Text
+
+The rule of journal 2081 takes a picture for text if over 1% of its samples are hard steps. Of twenty photos, one had 1.43%, and two more had 0.95% and 0.85%. Pages of text have 16% or more.
+
+## The setting `intermediates`
+
+`reuse` switched both shared computing and intermediates, so the benchmark of intermediates could be flattered by shared calls, and an operator could not have one without the other.
+The new setting follows `reuse` unless it is given, so no configuration changes its meaning.
+
+## What to do next
+
+None of this is built, and the gains are estimates.
+
+1. **Read a stream's own scaling lists** in `media/hevc`, for each plane, and decline only a weight that overflows 16 bits at its QP. x265 writes such streams with `scaling-list=FILE`, so `HevcStillTest` can cover them.
+2. **Skip the loop filters at every scale** under the present limit on QP, unless the result is a PNG or above the usual quality. That removes the step at 2,560 pixels.
+3. **Average each tile** by powers of two while it stays three times as fine as the result, deep ones before they are tone-mapped. Do so only where the sides and the clean aperture divide evenly, or padding bleeds in.
+4. **Make no intermediate of a JPEG,** and take 3% for text. A changed grade needs a new number, since one release's `contact_sheet` may open another's.
+5. **Give WebP and AVIF the planes,** as JPEG has them, which saves two conversions and half of the resizing.
+
+A first read that makes an intermediate must encode and decode it too, or its result would depend on the cache. An iPhone's HEIC at 2,048 pixels cost 0.9 to 1.6 times one at 160 in these noisy runs, before any second decoding,
+so for small results 1.2 times a direct call is doubtful, even within one invocation.
