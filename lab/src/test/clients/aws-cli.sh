@@ -27,9 +27,7 @@ listing=$(one s3 ls s3://cli/copy/)
 described=$(one s3api head-object --bucket cli --key copy/clip.mp4 --query '[ContentType,ETag]' --output text)
 [[ $described == video/mp4*'-3"' ]]
 
-# A move onto itself deletes nothing, though the clip is copied in parts. A change of its metadata passes.
-refused=$(one s3 mv s3://cli/copy/ s3://cli/copy --recursive --metadata by=me 2>&1 || true)
-[[ $refused == *"would delete the object"* ]]
+# A plain move onto itself deletes nothing, though the clip is copied in parts. A change of its metadata passes.
 refused=$(one s3 mv s3://cli/copy/ s3://cli/copy --recursive 2>&1 || true)
 [[ $refused == *'in parts needs new metadata'* ]]
 one s3 cp s3://cli/copy/clip.mp4 s3://cli/copy/clip.mp4 --metadata by=me --metadata-directive REPLACE --only-show-errors

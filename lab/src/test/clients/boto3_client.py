@@ -208,8 +208,6 @@ class SelfCopyInParts(Case):
         for same in {}, {"ContentType": "a/b"}, {"ContentType": "a/b", "Metadata": {"by": "me"}}:
             with self.assertRaisesRegex(ClientError, "needs new metadata"):
                 self.begin("self/a.mp4", **same)()
-        with self.assertRaisesRegex(ClientError, "only the content type"):
-            self.begin("self/a.mp4", ContentType="video/mp4")(client("STORAGE_NODE", user_agent="aws-cli/1.45.11"))
 
         for changed in {"ContentType": "video/mp4"}, {"Metadata": {"by": "you"}}, {"last": 4}:
             complete = self.begin("self/a.mp4", **changed)

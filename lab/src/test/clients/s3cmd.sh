@@ -27,11 +27,6 @@ printf '[default]\nmultipart_copy_chunk_size_mb = 5\naccess_key = %s\nsecret_key
   "$AWS_ACCESS_KEY_ID" "$AWS_SECRET_ACCESS_KEY" >in-parts
 s3 --config in-parts mv s3://s3cmd/copy/clip.mp4 s3://s3cmd/moved.mp4
 
-# A move onto itself deletes nothing, whole or in parts.
-for key in moved.mp4 album/empty; do
-  refused=$(s3 --config in-parts mv --add-header 'Cache-Control: no-store' "s3://s3cmd/$key" "s3://s3cmd/$key" 2>&1 || true)
-  [[ $refused == *'would delete the object'* ]]
-done
 s3 get s3://s3cmd/moved.mp4 - | cmp - album/clip.mp4
 
 refused=$(s3 expire s3://s3cmd --expiry-date=2099-01-31 2>&1 || true)

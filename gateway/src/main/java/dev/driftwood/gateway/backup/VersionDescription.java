@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.backup;
 
-import dev.driftwood.gateway.s3.SelfMoveGuard;
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -47,7 +46,7 @@ record VersionDescription(
                 version.place().absence().fromMillis(),
                 version.place().absence().untilMillis(),
                 version.metadata().contentType(),
-                version.metadata().with(Map.of(SelfMoveGuard.ATTRIBUTE, "")).user());
+                version.metadata().user());
     }
 
     /** It takes the key's next number, and has an id if the bucket's versioning gives one. */

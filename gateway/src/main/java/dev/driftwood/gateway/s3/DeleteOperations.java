@@ -14,14 +14,12 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** Deletes objects. A batch is not atomic: each of its keys gets an answer of its own. */
 final class DeleteOperations {
@@ -54,8 +52,7 @@ final class DeleteOperations {
         OptionalLong id = VersionIds.in(request);
         Condition condition = Preconditions.forWrite(request, name, caller, storage.store());
         Deadline deadline = Api.deadline();
-        WriteResult.Written written =
-                delete(name, condition, SelfMoveGuard.endsNoMove(request, caller), id, caller, deadline);
+        WriteResult.Written written = delete(name, condition, id, caller, deadline);
         Response response = Response.empty(204);
         if (written.isDeleteMarker()) {
             response.with(VersionIds.DELETE_MARKER, "true");
@@ -74,48 +71,32 @@ final class DeleteOperations {
             boolean quiet = ListOperations.isTrue("Quiet", batch.fields().getOrDefault("Quiet", "false"));
             Deadline deadline = Api.deadline();
             storage.requireBucket(bucket, deadline);
-            Stream<ObjectName> names = batch.items().stream().map(item -> nameIn(bucket, item));
-            Condition guard = new SelfMoveGuard(storage.store()).mayEndAMove(names, request, deadline)
-                    ? SelfMoveGuard.endsNoMove(request, caller)
-                    : Condition.ALWAYS;
             var result = XmlDocument.of("DeleteResult");
-            List<Answer> answers = batch.items().stream()
+            batch.items().stream()
                     .gather(Gatherers.mapConcurrent(
-                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, guard, deadline)))
-                    .toList();
-            // Several clients report no key's error.
-            if (!answers.isEmpty() && answers.stream().allMatch(Answer::keptAMovedObject)) {
-                throw SelfMoveGuard.refusal();
-            }
-            answers.forEach(answer -> answer.entry().accept(result));
+                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, deadline)))
+                    .forEachOrdered(entry -> entry.accept(result));
             return result.toResponse();
         }
     }
 
-    private record Answer(Consumer<XmlDocument> entry, boolean keptAMovedObject) {}
-
-    private Answer tryDelete(
-            String bucket, Map<String, String> item, boolean quiet, Caller caller, Condition guard, Deadline deadline) {
+    /** Returns what adds the key's entry to the reply. */
+    private Consumer<XmlDocument> tryDelete(
+            String bucket, Map<String, String> item, boolean quiet, Caller caller, Deadline deadline) {
         String etag = item.get("ETag");
         Condition condition = etag == null ? Condition.ALWAYS : Preconditions.matching(etag);
         try {
-            ObjectName name = nameIn(bucket, item);
+            ObjectName name = ObjectName.of(bucket, item.getOrDefault("Key", ""));
             caller.requireWrite(name.toString());
             OptionalLong id = VersionIds.parse(Optional.ofNullable(item.get("VersionId")));
             WriteResult.Written written =
-                    delete(name, Preconditions.permitted(condition, name, caller), guard, id, caller, deadline);
-            return new Answer(quiet ? _ -> {} : result -> addDeleted(result, item, written), false);
+                    delete(name, Preconditions.permitted(condition, name, caller), id, caller, deadline);
+            return quiet ? _ -> {} : result -> addDeleted(result, item, written);
         } catch (RequestFailure failure) {
-            return new Answer(
-                    error(item, failure),
-                    failure.explanation().equals(SelfMoveGuard.refusal().explanation()));
+            return error(item, failure);
         } catch (StoreException | InvalidNameException e) {
-            return new Answer(error(item, StoreFailures.explain(e)), false);
+            return error(item, StoreFailures.explain(e));
         }
-    }
-
-    private static ObjectName nameIn(String bucket, Map<String, String> item) {
-        return ObjectName.of(bucket, item.getOrDefault("Key", ""));
     }
 
     private static void addDeleted(XmlDocument result, Map<String, String> item, WriteResult.Written written) {
@@ -140,20 +121,13 @@ final class DeleteOperations {
         Optional.ofNullable(item.get("VersionId")).ifPresent(id -> result.add("VersionId", id));
     }
 
-    /** @param guard takes the place of the condition of a plain delete */
     private WriteResult.Written delete(
-            ObjectName name, Condition condition, Condition guard, OptionalLong asked, Caller caller, Deadline deadline)
+            ObjectName name, Condition condition, OptionalLong asked, Caller caller, Deadline deadline)
             throws RequestFailure {
         OptionalLong id = new VersioningOperations(storage).inBucket(name, asked, deadline);
         if (id.isPresent()) {
             caller.requireDeleteVersions();
         }
-        boolean isPlain = id.isEmpty() && condition.equals(Condition.ALWAYS);
-        WriteResult result =
-                storage.store().write(new Mutation.Delete(name, isPlain ? guard : condition, id), deadline);
-        if (isPlain && result instanceof WriteResult.ConditionFailed) {
-            throw SelfMoveGuard.refusal();
-        }
-        return S3StoreAdapter.written(name, result);
+        return S3StoreAdapter.written(name, storage.store().write(new Mutation.Delete(name, condition, id), deadline));
     }
 }

@@ -38,9 +38,6 @@ final class GetOperations {
 
     private static final Duration BOOKING_INTERVAL = Duration.ofMillis(250);
 
-    /** A shard that takes no write must leave the read its time. */
-    private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(3);
-
     private interface Sink {
         void write(ByteBuffer bytes) throws IOException;
     }
@@ -55,7 +52,6 @@ final class GetOperations {
         // One deadline until the head is out, so that an error still comes in time.
         Deadline toBegin = Api.deadline();
         ObjectVersion object = new VersioningOperations(storage).open(name, VersionIds.in(request), caller, toBegin);
-        new SelfMoveGuard(storage.store()).release(object, request, caller, toBegin.atMost(RELEASE_PATIENCE));
         if (!Preconditions.allowRead(request, "", object)) {
             return ObjectHeaders.describe(Response.empty(304), object, request.target());
         }

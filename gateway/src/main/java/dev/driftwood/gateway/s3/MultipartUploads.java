@@ -94,11 +94,7 @@ final class MultipartUploads {
         ObjectName part = partName(name, request, caller);
         ObjectSlice source = CopySource.open(storage, request, caller, deadline);
         var put = new PutRequest(part, SelfCopyInParts.notesOn(request, source, name), Condition.ALWAYS);
-        CopyOperations.Copied copied = copies.copy(request, put, source, deadline);
-        if (!source.object().name().equals(name)) {
-            new SelfMoveGuard(storage.store()).noteCopyElsewhere(source.object(), request, caller, Api.deadline());
-        }
-        return CopySource.result("CopyPartResult", copied);
+        return CopySource.result("CopyPartResult", copies.copy(request, put, source, deadline));
     }
 
     Response complete(ObjectName name, Request request, Caller caller) throws IOException {
@@ -152,8 +148,8 @@ final class MultipartUploads {
             return completed(request, name, etag, first, kept);
         }
         requireAnnouncedSize(request, parts);
-        SelfCopyInParts.Guard guard = SelfCopyInParts.guard(
-                request, caller, upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
+        Condition guarded = SelfCopyInParts.condition(
+                upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
         Metadata metadata = new MultipartChecksums(
                         parts, (kind, slices) -> storage.digest(kind, slices, Api.deadline()))
@@ -161,8 +157,7 @@ final class MultipartUploads {
                         upload.metadata(),
                         request,
                         named.stream().map(NamedPart::elements).toList());
-        var put = new PutRequest(
-                name, metadata.with(ObjectParts.attributeOf(parts)).with(guard.attributes()), guard.condition());
+        var put = new PutRequest(name, metadata.with(ObjectParts.attributeOf(parts)), guarded);
         List<ObjectVersion> linked = new ArrayList<>();
         for (ObjectSlice part : parts) {
             linked.add(besideTheTarget(upload, part));

@@ -98,8 +98,6 @@ final class Preconditions {
             case Condition.Unchanged(var since) -> object.version() == since.version();
             case Condition.EtagIs(String etag) -> object.etag().equals(etag);
             case Condition.EtagIsNot(String etag) -> !object.etag().equals(etag);
-            case Condition.NotFreshlyMarked _ ->
-                throw new IllegalArgumentException("only a shard can judge " + condition);
         };
         if (!holds) {
             throw failed();

@@ -54,35 +54,24 @@ final class PutOperations {
         }
         Deadline deadline = Api.deadline();
         ObjectSlice named = CopySource.open(storage, request, caller, deadline);
-        if (!named.object().name().equals(name)) {
-            Response copied = copy(request, putFor(name, request, condition, named, Map.of()), named, deadline);
-            new SelfMoveGuard(storage.store()).noteCopyElsewhere(named.object(), request, caller, Api.deadline());
-            return copied;
-        }
-        // That is how an older version is restored, which is no move.
-        if (!named.object().place().isLatest()) {
-            return copy(request, putFor(name, request, condition, named, Map.of()), named, deadline);
-        }
-        // A version with an id stays, so the current one may be restored too.
         boolean replacesMetadata = request.header(DIRECTIVE).orElse("").equals("REPLACE");
-        if (CopySource.versionIn(request).orElse(0) != 0 && !replacesMetadata) {
-            PutRequest put = putFor(name, request, condition, named, SelfMoveGuard.admitCopy(request, caller));
-            return copy(request, put, named, deadline);
+        // A version with an id stays, so copying it restores it, even if it is the current one.
+        boolean restores = !named.object().place().isLatest()
+                || (CopySource.versionIn(request).orElse(0) != 0 && !replacesMetadata);
+        if (restores || !named.object().name().equals(name)) {
+            return copy(request, putFor(name, request, condition, named), named, deadline);
         }
         // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
         if (!replacesMetadata) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
         }
-        Map<String, String> mark = SelfMoveGuard.onlyTouches(request, named.object())
-                ? Map.of()
-                : SelfMoveGuard.admitCopy(request, caller);
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
             ObjectSlice source = tries == 0 ? named : CopySource.open(storage, request, caller, deadline);
             Preconditions.require(condition, source.object());
             PutRequest put = putFor(
-                    name, request, new Condition.VersionIs(source.object().version()), source, mark);
+                    name, request, new Condition.VersionIs(source.object().version()), source);
             try {
                 return copy(request, replacesTags(request) ? put : put.keeping(Tags.ATTRIBUTE), source, deadline);
             } catch (RequestFailure failure) {
@@ -95,8 +84,7 @@ final class PutOperations {
                 "The object changed while it was copied onto itself. The copy was not applied: send it again.");
     }
 
-    private static PutRequest putFor(
-            ObjectName name, Request request, Condition condition, ObjectSlice source, Map<String, String> mark)
+    private static PutRequest putFor(ObjectName name, Request request, Condition condition, ObjectSlice source)
             throws RequestFailure {
         Metadata metadata = switch (request.header(DIRECTIVE).orElse("COPY")) {
             case "COPY" -> source.object().metadata();
@@ -104,10 +92,7 @@ final class PutOperations {
             default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
         };
         return new PutRequest(
-                name,
-                metadata.with(attributesOfCopy(request, source.object().metadata()))
-                        .with(mark),
-                condition);
+                name, metadata.with(attributesOfCopy(request, source.object().metadata())), condition);
     }
 
     private static boolean replacesTags(Request request) {
@@ -135,8 +120,6 @@ final class PutOperations {
                 Tags.ATTRIBUTE,
                 (replacesTags ? sent : Tags.of(source)).encode(),
                 ObjectParts.ATTRIBUTE,
-                "",
-                SelfMoveGuard.ATTRIBUTE,
                 "",
                 ObjectParts.CHECKSUMS,
                 "",

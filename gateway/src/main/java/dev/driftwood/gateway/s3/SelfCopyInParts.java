@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -40,23 +39,16 @@ final class SelfCopyInParts {
                 : Metadata.NONE;
     }
 
-    /** What the write that completes the upload takes: a condition in place of the one that was asked for, and further attributes. */
-    record Guard(Condition condition, Map<String, String> attributes) {}
-
-    static Guard guard(
-            Request completion,
-            Caller caller,
-            MultipartUpload upload,
-            List<ObjectSlice> parts,
-            Condition asked,
-            Supplier<Optional<ObjectVersion>> target)
+    /** The condition of the write that completes the upload, in place of the one that was asked for. */
+    static Condition condition(
+            MultipartUpload upload, List<ObjectSlice> parts, Condition asked, Supplier<Optional<ObjectVersion>> target)
             throws RequestFailure {
         List<Long> versions = parts.stream()
                 .flatMap(part -> note(part, VERSION).stream())
                 .distinct()
                 .toList();
         if (versions.isEmpty()) {
-            return new Guard(asked, Map.of());
+            return asked;
         }
         if (versions.size() > 1) {
             throw ErrorCode.PRECONDITION_FAILED.because("The object changed while it was copied onto itself.");
@@ -66,14 +58,12 @@ final class SelfCopyInParts {
         Optional<ObjectVersion> source = target.get().filter(current -> current.version() == version);
         if (source.isPresent()) {
             Preconditions.require(asked, source.get());
-            if (areAllOf(source.get(), parts)) {
-                if (parts.stream().anyMatch(part -> note(part, NAMED_ID).orElse(0L) == 0)) {
-                    requireNewMetadata(completion, upload.metadata(), source.get());
-                }
-                return new Guard(new Condition.VersionIs(version), SelfMoveGuard.admitCopy(completion, caller));
+            if (areAllOf(source.get(), parts)
+                    && parts.stream().anyMatch(part -> note(part, NAMED_ID).orElse(0L) == 0)) {
+                requireNewMetadata(upload.metadata(), source.get());
             }
         }
-        return new Guard(new Condition.VersionIs(version), Map.of());
+        return new Condition.VersionIs(version);
     }
 
     private static boolean areAllOf(ObjectVersion source, List<ObjectSlice> parts) {
@@ -88,8 +78,7 @@ final class SelfCopyInParts {
     }
 
     /** An upload has no directive. Tools that were asked for no new metadata send the old, or none but perhaps a type. */
-    private static void requireNewMetadata(Request completion, Metadata wanted, ObjectVersion source)
-            throws RequestFailure {
+    private static void requireNewMetadata(Metadata wanted, ObjectVersion source) throws RequestFailure {
         Map<String, String> headers = ObjectHeaders.withoutNotes(wanted);
         if (!headers.isEmpty() && !headers.equals(ObjectHeaders.withoutNotes(source.metadata()))) {
             return;
@@ -100,18 +89,6 @@ final class SelfCopyInParts {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A copy onto itself in parts needs new metadata, or it would change nothing.");
         }
-        if (headers.isEmpty() && mayHaveGuessedTheType(completion, source.name())) {
-            throw ErrorCode.INVALID_REQUEST.because(
-                    "This copy onto itself changes only the content type, which version 1"
-                            + " of the AWS CLI also does in a move. A move onto itself would delete the object."
-                            + " To change the type, use `aws s3api copy-object`.");
-        }
-    }
-
-    /** That tool keeps no metadata in such a copy, and sends the type that the name's extension suggests. */
-    private static boolean mayHaveGuessedTheType(Request completion, ObjectName name) {
-        return completion.header("User-Agent").orElse("").startsWith("aws-cli/1.")
-                && name.key().lastIndexOf('.') > name.key().lastIndexOf('/');
     }
 
     private static Optional<Long> note(ObjectSlice part, String name) {

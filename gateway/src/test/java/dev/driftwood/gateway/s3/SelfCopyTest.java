@@ -99,12 +99,6 @@ class SelfCopyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"md/command#s3.mv, 400", "command/s3.mv, 400", "md/command#s3.cp, 200"})
-    void oneWithNewMetadataIsRefusedIfItsClientSaysThatItMoves(String command, int status) throws IOException {
-        assertThat(copy("User-Agent", "aws-cli/2.9.19 " + command)).isEqualTo(status);
-    }
-
-    @ParameterizedTest
     @CsvSource({"COPY, a=new, a=new", "COPY, '', ''", "REPLACE, a=new, ''"})
     void itUndoesAChangeOfTagsOnlyIfItIsToldToReplaceThem(String directive, String changed, String left)
             throws IOException {

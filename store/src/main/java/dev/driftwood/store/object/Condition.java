@@ -1,7 +1,6 @@
 package dev.driftwood.store.object;
 
 import dev.driftwood.store.commit.KeyStamp;
-import java.time.Duration;
 
 /** What must be true of a key for a write to apply. It is checked in the log entry that applies the write. */
 public sealed interface Condition {
@@ -25,7 +24,4 @@ public sealed interface Condition {
 
     /** Also true when the key is absent. */
     record EtagIsNot(String etag) implements Condition {}
-
-    /** False only while the object has this attribute, and its shard's clock does not yet show it to be older than {@code life}. */
-    record NotFreshlyMarked(String attribute, String value, Duration life) implements Condition {}
 }

@@ -23,17 +23,8 @@ public sealed interface Mutation {
         }
     }
 
-    /**
-     * Changes a version in place, so it keeps its number and its time. An empty value removes the attribute.
-     *
-     * @param condition one that no absent key meets
-     */
-    record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId, Condition condition)
-            implements Mutation {
-        public SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) {
-            this(name, attribute, value, versionId, Condition.PRESENT);
-        }
-
+    /** Changes a version in place, so it keeps its number and its time. An empty value removes the attribute. */
+    record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) implements Mutation {
         public SetAttribute(ObjectName name, String attribute, String value) {
             this(name, attribute, value, OptionalLong.empty());
         }

@@ -17,7 +17,6 @@ import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
-import dev.driftwood.store.wire.FreshMark;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
@@ -51,8 +50,8 @@ public final class WriteCommands {
                 to(append.name(), Condition.ALWAYS, now)
                         .setAppend(inline(append.bytes()))
                         .mergeFrom(causedBy(append.causes()));
-            case Mutation.SetAttribute(var name, String attribute, String value, var id, var condition) ->
-                ofVersion(id, to(name, condition, now))
+            case Mutation.SetAttribute(var name, String attribute, String value, var id) ->
+                ofVersion(id, to(name, Condition.PRESENT, now))
                         .setSetAttribute(
                                 Attribute.newBuilder().setName(attribute).setValue(value));
             case Mutation.Delete delete ->
@@ -237,12 +236,6 @@ public final class WriteCommands {
                             case Condition.VersionIs(long version) -> wire.setVersionIs(version);
                             case Condition.EtagIs(String etag) -> wire.setEtagIs(etag);
                             case Condition.EtagIsNot(String etag) -> wire.setEtagIsNot(etag);
-                            case Condition.NotFreshlyMarked(String attribute, String value, Duration life) ->
-                                wire.setNotFreshlyMarked(FreshMark.newBuilder()
-                                        .setAttribute(Attribute.newBuilder()
-                                                .setName(attribute)
-                                                .setValue(value))
-                                        .setLifeMillis(life.toMillis()));
                         });
     }
 

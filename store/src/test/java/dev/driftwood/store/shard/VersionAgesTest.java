@@ -54,11 +54,16 @@ class VersionAgesTest {
     }
 
     @Test
-    void aMarkStopsADeleteUntilTheShardsClockHasAgedItWhateverTheWritersClockSays() {
-        var unmarked = new Condition.NotFreshlyMarked("@mark", "mine", Duration.ofMinutes(1));
+    void inAnEntryOfFormatV47AMarkStopsADeleteUntilTheShardsClockHasAgedItWhateverTheWritersClockSays() {
         Write.Builder delete = WriteCommands.write(
-                new Mutation.Delete(ObjectName.ofStored(put.getName()), unmarked),
+                new Mutation.Delete(ObjectName.ofStored(put.getName()), Condition.ALWAYS),
                 Instant.parse("2999-01-01T00:00:00Z"));
+        delete.getPreconditionBuilder()
+                .getNotFreshlyMarkedBuilder()
+                .setLifeMillis(60_000)
+                .getAttributeBuilder()
+                .setName("@mark")
+                .setValue("mine");
         letADayPass();
         shard.result(put.toBuilder().putUserMetadata("@mark", "mine").setTicket(shard.ticket()));
 
