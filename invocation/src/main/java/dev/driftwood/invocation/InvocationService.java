@@ -24,7 +24,6 @@ import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RevivedHomeSurvey;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
-import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
@@ -32,6 +31,7 @@ import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
+import dev.driftwood.invocation.host.CrashReports;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.ForkTaskRouter;
 import dev.driftwood.invocation.host.HomeRecoverySupervisor;
@@ -133,6 +133,8 @@ public final class InvocationService implements AutoCloseable {
     private final PeriodicTask surveys;
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
+    private final CrashReports crashReports;
+    private final MapCache maps;
     private final SlowStart slowStart;
     private final AttemptHeartbeats attemptHeartbeats;
     private final RankClockGossip rankGossip;
@@ -172,7 +174,9 @@ public final class InvocationService implements AutoCloseable {
                 Thread::startVirtualThread,
                 System::nanoTime);
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var claims = new EarlyAttemptClaimService(transport, homes);
+        var claims = new EarlyAttemptClaimService(transport);
+        crashReports = new CrashReports(transport, clock);
+        maps = cluster.maps();
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
@@ -232,6 +236,7 @@ public final class InvocationService implements AutoCloseable {
                 admission,
                 reuse,
                 attemptHeartbeats,
+                crashReports.suspects(),
                 announce);
         var ranks = new RankClock(clock, Instant.now());
         rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
@@ -278,7 +283,7 @@ public final class InvocationService implements AutoCloseable {
                         statistics,
                         tracing,
                         new SpeculationBudget(),
-                        new SecondSends(homes, clock),
+                        crashReports.suspects(),
                         clock),
                 new ResendThrottle(
                         slowStart::isCold,
@@ -336,6 +341,7 @@ public final class InvocationService implements AutoCloseable {
 
     /** Call it once, when this node's replicas are running, so that it takes no time from them. It waits. */
     public void warmUp() {
+        crashReports.send(maps.current().members());
         warmUp.run();
         if (slowStart.isCold()) {
             controller.beginSlowStart();
@@ -436,5 +442,6 @@ public final class InvocationService implements AutoCloseable {
         functions.close();
         guestMemoryPool.close();
         tracing.close();
+        crashReports.close();
     }
 }

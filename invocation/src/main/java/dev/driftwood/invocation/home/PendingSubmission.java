@@ -26,9 +26,6 @@ import java.util.function.Supplier;
  * <p>Its function may start first. The acceptance then waits until the attempt <em>claims</em> it, so that it can share
  * a log entry with the first step of the commit.
  *
- * <p>An id that a client can send again has that run counted first, in {@link EarlyRuns}. A refusal takes the count back, but only on the
- * word of the attempt, since one that is silent may have killed its node.
- *
  * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only here, and only if home granted
  * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
  * after that. So a send that was refused, or that joined another, can never be accepted later.
@@ -51,7 +48,7 @@ public final class PendingSubmission {
     /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
     private static final Duration DEFERRAL = Duration.ofSeconds(1);
 
-    /** A send that is still held back at this age is refused. The time for counting its run is added, as far as it can be. */
+    /** A send that is still held back at this age is refused. */
     public static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
 
     /** Until then, the node of an attempt that awaits its commit may still find it too slow for its rivals. */
@@ -62,11 +59,6 @@ public final class PendingSubmission {
 
     static final Blocked HELD_BACK =
             Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build();
-
-    private enum Asker {
-        ATTEMPT,
-        GATEWAY
-    }
 
     private final HomeClient homes;
 
@@ -81,9 +73,6 @@ public final class PendingSubmission {
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
     private volatile Duration deferredUntilAge = Duration.ZERO;
-    private volatile Duration refusedAtAge = LATEST_DEFERRAL;
-    private volatile boolean isRunCounted;
-    private volatile boolean isRunAccountedFor;
     private volatile boolean wasLastHeldBack;
     private volatile boolean mayAwaitCommit = true;
     private volatile Duration commitLatency = Duration.ZERO;
@@ -104,31 +93,6 @@ public final class PendingSubmission {
         return age.get();
     }
 
-    /** Returns whether its function may start before it is accepted. */
-    public boolean countEarlyRun() throws HomeUnreachable {
-        Duration ageBefore = age.get();
-        try {
-            isRunCounted = homes.beginEarlyRun(request, LATEST_PROPOSAL.minus(ageBefore));
-        } catch (HomeUnreachable e) {
-            isRunCounted = e.mayApply();
-            isRunAccountedFor = true;
-            throw e.beforeAcceptance();
-        }
-        refusedAtAge = Collections.min(List.of(
-                LATEST_DEFERRAL.plus(age.get().minus(ageBefore)), LATEST_PROPOSAL.minus(DEFERRAL.dividedBy(2))));
-        return isRunCounted;
-    }
-
-    /** Whether it has neither been accepted nor taken that count back. */
-    public boolean leavesItsRunCounted() {
-        return isRunCounted;
-    }
-
-    /** Whether its run never began, or has lived to ask for a verdict. Any other may have killed its node. */
-    public boolean isRunAccountedFor() {
-        return isRunAccountedFor;
-    }
-
     /** Has it accepted for an attempt that started early, unless that has been tried already. */
     public Acceptance claim(FirstStep first) {
         if (defers(first)) {
@@ -137,8 +101,7 @@ public final class PendingSubmission {
                     .setArguments(first.hasRunsAgain() ? request.getArguments() : "")
                     .build();
         }
-        isRunAccountedFor = true;
-        boolean carriedStep = propose(first.hasAwaitsCommit() ? FirstStep.getDefaultInstance() : first, Asker.ATTEMPT);
+        boolean carriedStep = propose(first.hasAwaitsCommit() ? FirstStep.getDefaultInstance() : first);
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
@@ -161,7 +124,7 @@ public final class PendingSubmission {
     private boolean defers(FirstStep first) {
         wasLastHeldBack = first.hasHeldBack() || first.hasRunsAgain();
         return switch (first.getKindCase()) {
-            case HELD_BACK, RUNS_AGAIN -> deferOrRefuse(Asker.ATTEMPT);
+            case HELD_BACK, RUNS_AGAIN -> deferOrRefuse();
             case AWAITS_COMMIT -> mayAwaitCommit && defer();
             default -> false;
         };
@@ -197,13 +160,9 @@ public final class PendingSubmission {
 
     /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it. */
     public boolean deferOrRefuse() {
-        return deferOrRefuse(Asker.GATEWAY);
-    }
-
-    private boolean deferOrRefuse(Asker asker) {
         Duration now = age.get();
-        if (isProposed.get() || now.compareTo(refusedAtAge) >= 0) {
-            withdraw(HELD_BACK, asker);
+        if (isProposed.get() || now.compareTo(LATEST_DEFERRAL) >= 0) {
+            withdraw(HELD_BACK);
             return false;
         }
         deferredUntilAge = now.plus(DEFERRAL);
@@ -212,11 +171,7 @@ public final class PendingSubmission {
 
     /** Makes sure that it is never accepted, unless that has been proposed already. */
     public void withdraw(Blocked blocked) {
-        withdraw(blocked, Asker.GATEWAY);
-    }
-
-    private void withdraw(Blocked blocked, Asker asker) {
-        propose(FirstStep.newBuilder().setBlocked(blocked).build(), asker);
+        propose(FirstStep.newBuilder().setBlocked(blocked).build());
     }
 
     /** Why it was withdrawn. Its verdict then holds an entry only if another send of the id was accepted. */
@@ -226,7 +181,7 @@ public final class PendingSubmission {
 
     /** Has it accepted before any attempt. Returns the verdict to start one from, if that is for this node to do. */
     public Optional<Verdict> acceptFirst() throws HomeUnreachable {
-        return propose(FirstStep.getDefaultInstance(), Asker.GATEWAY)
+        return propose(FirstStep.getDefaultInstance())
                 ? Optional.of(verdict()).filter(PendingSubmission::isRunnable)
                 : Optional.empty();
     }
@@ -292,7 +247,7 @@ public final class PendingSubmission {
         }
     }
 
-    private boolean propose(FirstStep first, Asker asker) {
+    private boolean propose(FirstStep first) {
         if (isProposed.getAndSet(true)) {
             return false;
         }
@@ -300,7 +255,7 @@ public final class PendingSubmission {
             if (age.get().compareTo(LATEST_PROPOSAL) >= 0) {
                 throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
             }
-            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked(), asker) : accept(first));
+            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : accept(first));
         } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);
         }
@@ -326,21 +281,13 @@ public final class PendingSubmission {
             }
             answer = homes.accept(request, first, answer.getStamp());
         }
-        if (answer.hasEntry()) {
-            isRunCounted = false;
-        }
         return answer;
     }
 
-    private Verdict lookUpInstead(Blocked blocked, Asker asker) throws HomeUnreachable {
+    private Verdict lookUpInstead(Blocked blocked) throws HomeUnreachable {
         obstacle = Optional.of(blocked);
         Verdict.Builder denied = Verdict.newBuilder();
-        if (isRunCounted && asker == Asker.ATTEMPT) {
-            homes.endEarlyRun(request.getId(), request.getSeed()).ifPresent(denied::setEntry);
-            isRunCounted = false;
-        } else {
-            homes.find(request.getId()).ifPresent(denied::setEntry);
-        }
+        homes.find(request.getId()).ifPresent(denied::setEntry);
         return denied.build();
     }
 

@@ -48,6 +48,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     private final InvocationAdmission admission;
     private final PrefixSharing sharing;
     private final AttemptHeartbeats attemptHeartbeats;
+    private final CrashSuspects suspects;
     private final Consumer<Entry> announce;
 
     public AttemptExecutor(
@@ -58,7 +59,9 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
             InvocationAdmission admission,
             PrefixSharing sharing,
             AttemptHeartbeats attemptHeartbeats,
+            CrashSuspects suspects,
             Consumer<Entry> announce) {
+        this.suspects = suspects;
         this.here = here;
         this.handler = handler;
         this.modules = modules;
@@ -208,7 +211,8 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         attemptHeartbeats.add(visit);
         Thread.startVirtualThread(() -> {
             var _ = InvocationRecovery.logAs(attempt.id());
-            try (GuestMemoryLease lodger = visit.lodger()) {
+            try (GuestMemoryLease lodger = visit.lodger();
+                    var _ = suspects.noteRunOf(attempt.id())) {
                 LoadedModule module = modules.load(attempt.request().getCode());
                 module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
                 LoadedFunction function = module.function();

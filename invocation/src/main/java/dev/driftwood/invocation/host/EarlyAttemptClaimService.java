@@ -1,13 +1,9 @@
 package dev.driftwood.invocation.host;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.commit.WaitingGateways;
-import dev.driftwood.invocation.home.HomeClient;
-import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;
@@ -21,7 +17,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 
 /**
@@ -39,19 +34,8 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
 
     private static final int ACCEPTANCES_REMEMBERED = 4096;
 
-    private static final int MAX_REFUSED_UNHEARD = 4096;
-
     private final Transport transport;
-    private final HomeClient homes;
-    private final Executor background;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
-
-    /** Their runs stay counted until their attempts prove to be alive. */
-    private final Cache<SendId, Boolean> refusedUnheard = Caffeine.newBuilder()
-            .maximumSize(MAX_REFUSED_UNHEARD)
-            .expireAfterWrite(InvocationDeadline.PROMISED_ANSWER)
-            .executor(Runnable::run)
-            .build();
 
     private final Map<SendId, Acceptance> answered = Caffeine.newBuilder()
             .maximumSize(ACCEPTANCES_REMEMBERED)
@@ -60,33 +44,15 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
             .<SendId, Acceptance>build()
             .asMap();
 
-    public EarlyAttemptClaimService(Transport transport, HomeClient homes) {
-        this(transport, homes, Thread::startVirtualThread);
-    }
-
-    /** @param background runs what no client waits for */
-    EarlyAttemptClaimService(Transport transport, HomeClient homes, Executor background) {
+    public EarlyAttemptClaimService(Transport transport) {
         this.transport = transport;
-        this.homes = homes;
-        this.background = background;
         transport.serve(CLAIM, (claim, _) -> {
             var key = new SendId(claim.getId(), claim.getSeed());
             PendingSubmission send = sends.get(key);
-            if (refusedUnheard.asMap().remove(key) != null) {
-                endEarlyRun(claim.getId(), claim.getSeed());
-            }
             return send == null
                     ? answered.getOrDefault(key, Acceptance.getDefaultInstance())
                     : send.claim(claim.getFirst());
         });
-    }
-
-    private void endEarlyRun(String id, long seed) {
-        try {
-            var _ = homes.endEarlyRun(id, seed);
-        } catch (HomeUnreachable _) {
-            // At worst, the id's next send is accepted before it runs.
-        }
     }
 
     public interface Registration extends AutoCloseable {
@@ -100,11 +66,6 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
         return () -> {
             if (send.mayBeRunning() && !send.isAwaitingHome()) {
                 answered.put(key, send.claim(FirstStep.getDefaultInstance()));
-            } else if (send.leavesItsRunCounted() && send.isRunAccountedFor()) {
-                background.execute(
-                        () -> endEarlyRun(send.request().getId(), send.request().getSeed()));
-            } else if (send.leavesItsRunCounted()) {
-                refusedUnheard.put(key, true);
             }
             sends.remove(key);
         };

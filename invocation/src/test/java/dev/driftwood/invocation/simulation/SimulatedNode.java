@@ -24,11 +24,11 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
-import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.ContestedFunctions;
+import dev.driftwood.invocation.host.CrashSuspects;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -52,6 +52,7 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.StoreException;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.LongBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -70,6 +71,7 @@ import java.util.stream.IntStream;
 final class SimulatedNode implements InvocationRecovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
+    private static final int RUN_NOTES = 256;
     private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
@@ -81,7 +83,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final ShardCircuitBreaker breaker;
     private final UnavailableShardRefusals blockedSends;
     private final HomeClient homes;
-    private final SecondSends secondSends;
+    private final LongBuffer runNotes;
+    private final CrashSuspects suspects;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
@@ -94,6 +97,11 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
     SimulatedNode(Simulation world) {
+        this(world, LongBuffer.allocate(RUN_NOTES));
+    }
+
+    private SimulatedNode(Simulation world, LongBuffer runNotes) {
+        this.runNotes = runNotes;
         this.world = world;
         Executor tasks = task -> world.time.spawn(life, task);
         var meters = new CompositeMeterRegistry();
@@ -117,7 +125,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 world.network::believedShardOf,
                 new Budget("entries", Integer.MAX_VALUE),
                 world.time);
-        secondSends = new SecondSends(homes, world.time);
+        suspects = new CrashSuspects(runNotes);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
@@ -145,6 +153,13 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 _ -> {},
                 tasks,
                 world.time::nanos);
+    }
+
+    /** The next life of a node that has been killed. */
+    SimulatedNode successor() {
+        var next = new SimulatedNode(world, runNotes);
+        next.suspects.reportLastCrash(hashes -> world.awakeNodes().forEach(node -> node.suspects.add(hashes)));
+        return next;
     }
 
     boolean isAwake() {
@@ -225,8 +240,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
-            } else if (!wouldStartEarly()
-                    || (world.countsEarlyRuns && !secondSends.countEarlyRun(send, isHeldBack(request)))) {
+            } else if (!wouldStartEarly() || (world.countsEarlyRuns && suspects.includes(request.getId()))) {
                 send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else if (world.workload == Workload.HELD_BACK) {
                 startThenAccept(send);
@@ -245,11 +259,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             var _ = breaker.probe(home);
             return !e.mayApply();
         }
-    }
-
-    private boolean isHeldBack(Request request) {
-        String code = request.getCode().getHash();
-        return contested.isContested(code) || contested.hasRivals(code);
     }
 
     private boolean wouldStartEarly() {
@@ -399,10 +408,12 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         attempts.add(attempt);
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
+        CrashSuspects.Note note = suspects.noteRunOf(attempt.id());
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
                     .ifPresent(admission::learnFrom);
             attempts.remove(attempt);
+            note.close();
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
                 excused.add(attempt.number());
             }
