@@ -202,7 +202,7 @@ record RunCommit(
             abort(round, Optional.empty());
             throw silence;
         }
-        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeFor(COMMANDS_OF_A_ROUND))) {
+        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeToDecide())) {
             return changes.inLine().isPresent()
                     ? prepared.commitInLine(round, plan.getMark(), eachWhileHeard())
                     : prepared.commitOne(round, plan.getMark(), eachWhileHeard());
@@ -252,7 +252,7 @@ record RunCommit(
             abort(round, contestedKeyOf(result));
             return afterRefusal(result);
         }
-        if (!hasTimeFor(COMMANDS_OF_A_ROUND)) {
+        if (!hasTimeToDecide()) {
             abort(round, Optional.empty());
             return Optional.empty();
         }
@@ -392,6 +392,10 @@ record RunCommit(
 
     private boolean hasTimeFor(int commands) {
         return callsDeadline().leavesTimeFor(commands, steps.homes().commandTime(shards()));
+    }
+
+    private boolean hasTimeToDecide() {
+        return callsDeadline().leavesTimeToEndWith(COMMANDS_OF_A_ROUND, steps.homes().commandTime(shards()));
     }
 
     private InvocationDeadline callsDeadline() {
