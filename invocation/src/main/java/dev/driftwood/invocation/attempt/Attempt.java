@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
@@ -56,6 +57,7 @@ public final class Attempt implements CommittingAttempt {
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private volatile @Nullable InvocationDeadline deadline;
+    private volatile EarlyStart earlyStart;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
@@ -75,6 +77,7 @@ public final class Attempt implements CommittingAttempt {
         this.request = request;
         this.overlay = new Overlay(overlay, request.getTimeMillis());
         this.journey = journey;
+        earlyStart = new EarlyStart(journey, PackedEarlyStart.getDefaultInstance());
         if (number != null) {
             acceptedAs(number);
         }
@@ -101,6 +104,14 @@ public final class Attempt implements CommittingAttempt {
                 AttemptTrace.begin(here, request.getCode().getHash()));
     }
 
+    /** For a send that arrived so long ago. */
+    public static Attempt beginEarly(Request request, AttemptTrace.Stop here, Duration age, boolean mayAwaitCommit) {
+        Attempt attempt = beginEarly(request, here);
+        attempt.journey.wasAdmittedAfter(age);
+        attempt.earlyStart = new EarlyStart(attempt.journey, PackedEarlyStart.newBuilder().setMayAwaitCommit(mayAwaitCommit).build());
+        return attempt;
+    }
+
     public static Attempt unpack(Luggage luggage, int continuationBytes, AttemptTrace.Stop here) {
         var attempt = new Attempt(
                 luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
@@ -110,6 +121,7 @@ public final class Attempt implements CommittingAttempt {
         if (luggage.hasLeading()) {
             attempt.lead(luggage.getLeading().toBuilder());
         }
+        attempt.earlyStart = new EarlyStart(attempt.journey, luggage.getEarlyStart());
         attempt.reused = luggage.getReused();
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.earlierOutputs = luggage.getEarlierOutputs();
@@ -132,6 +144,7 @@ public final class Attempt implements CommittingAttempt {
                 .setOverlay(overlay.pack())
                 .setTurns(turns.pack())
                 .setIsRetry(isRetry)
+.setEarlyStart(earlyStart.pack())
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
@@ -335,9 +348,14 @@ public final class Attempt implements CommittingAttempt {
         return number != null;
     }
 
-    /** Whether its send can still be refused, as far as it knows. */
-    boolean mayBeRefused() {
-        return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted());
+    @Override
+    public boolean mayBeRefused() {
+        return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted() && !earlyStart.isAdmitted());
+    }
+
+    /** It matters only until the attempt is accepted. */
+    public EarlyStart earlyStart() {
+        return earlyStart;
     }
 
     @Override

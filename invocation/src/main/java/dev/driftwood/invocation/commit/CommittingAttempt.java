@@ -11,6 +11,11 @@ public interface CommittingAttempt {
 
     boolean isAccepted();
 
+    /** Whether it should rather have its send refused than wait for what its node is short of. Any thread may ask. */
+    default boolean mayBeRefused() {
+        return !isAccepted();
+    }
+
     InvocationNumber number();
 
     void acceptedAs(InvocationNumber number);

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.function;
 
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
@@ -49,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class CodeCollector {
-    static final Duration GRACE = PendingSubmission.TIME_TO_ACCEPT.multipliedBy(2);
+    static final Duration GRACE = AcceptanceTimes.TIME_TO_ACCEPT.multipliedBy(2);
     /** For what a deployment may still need: the module that it waits for, and the record of a deletion that overtook it. */
     static final Duration GRACE_FOR_DEPLOYMENTS = Deployment.TIME_LIMIT.multipliedBy(2);
 

@@ -48,6 +48,9 @@ public final class HomeClient {
 
     private static final Duration CENSUS_PATIENCE = GroupCalls.TIME_TO_OUTLAST_A_RESTART;
 
+    /** A slow home is waited for until then. */
+    private static final Duration LONGEST_ACCEPTANCE = AcceptanceTimes.TIME_TO_ACCEPT.minus(AcceptanceTimes.LATEST_PROPOSAL);
+
     private static final int MAX_PROPOSALS = 5;
 
     /** An entry is on the heap as it arrives, and again as it is parsed. */
@@ -216,7 +219,7 @@ public final class HomeClient {
                     home,
                     Command.newBuilder().setAccept(accept),
                     stepDeadline(
-                            List.of(home), CALL_PATIENCE, Deadline.after(clock, PendingSubmission.LONGEST_ACCEPTANCE)));
+                            List.of(home), CALL_PATIENCE, Deadline.after(clock, LONGEST_ACCEPTANCE)));
             stamps.put(shardOf.apply(home), verdict.getStamp());
             return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
@@ -34,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets attempts onto this node while it has room, and gives each a virtual thread that handles its effects. */
-public final class AttemptExecutor implements InvocationRecovery.Runner {
+public final class AttemptExecutor implements InvocationRecovery.Runner, PendingSubmission.Runner {
     private static final Logger log = LoggerFactory.getLogger(AttemptExecutor.class);
 
     private interface Opening {
@@ -99,6 +100,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         return admission.isInBurst(InvocationAdmission.flowOf(request));
     }
 
+    @Override
     public boolean isCrowdedBy(String code) {
         return attemptHeartbeats.isCrowdedBy(code);
     }
@@ -131,16 +133,14 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         run(Attempt.begin(granted, here).within(timeLeft), granted.getEntry().getAttempts() == 1);
     }
 
-    /** Starts the first attempt of a send that is not accepted yet. */
-    public void startEarly(Request request, Duration age) {
-        Attempt attempt = Attempt.beginEarly(request, here);
-        attempt.journey().wasAdmittedAfter(age);
-        run(attempt, true);
+    @Override
+    public void startEarly(Request request, Duration age, boolean mayAwaitCommit) {
+        run(Attempt.beginEarly(request, here, age, mayAwaitCommit), true);
     }
 
     /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
-    public void startHedge(Request request) {
-        LocalAttempt visit = visit(Attempt.beginEarly(request, here));
+    public void startHedge(Request request, Duration age, boolean mayAwaitCommit) {
+        LocalAttempt visit = visit(Attempt.beginEarly(request, here, age, mayAwaitCommit));
         welcome(visit, function -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 

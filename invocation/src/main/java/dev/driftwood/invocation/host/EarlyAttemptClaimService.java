@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
@@ -79,7 +80,7 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
                 .setFirst(first)
                 .build();
         NodeId gateway = NodeId.parse(request.getGateway());
-        var answer = transport.callAsync(gateway, CLAIM, claim, Deadline.after(PendingSubmission.TIME_TO_ACCEPT));
+        var answer = transport.callAsync(gateway, CLAIM, claim, Deadline.after(AcceptanceTimes.TIME_TO_ACCEPT));
         try {
             Duration wait = PATIENCE;
             while (!TimeoutScheduler.await(answer, Deadline.after(wait)) && !transport.isUnresponsive(gateway)) {

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.base.VirtualClock;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -106,13 +108,13 @@ class WorkerPoolTest {
         var _ = runAnotherFunction();
         var heldBack = new CompletableFuture<Request>();
         WaitingGateways gateway = (request, first) -> {
-            if (first.hasHeldBack()) {
+            if (first.getBlocked().getWasHeldBack()) {
                 heldBack.complete(request);
             }
             return Optional.empty();
         };
-        Attempt early =
-                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles()));
+        var clock = new VirtualClock(0);
+        Attempt early = Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles(), _ -> {}, clock));
 
         try (Transport transport = LoneTransport.open();
                 var guestMemoryPool =
@@ -120,6 +122,7 @@ class WorkerPoolTest {
                 GuestMemoryLease lease = guestMemoryPool.newLodger(0, early::heapBytes)) {
             var attemptHeartbeats = new AttemptHeartbeats(transport, null, gateway, null, pool);
             attemptHeartbeats.add(new LocalAttempt(early, lease));
+            clock.sleep(AcceptanceTimes.ASK_AT);
             attemptHeartbeats.send(0);
 
             assertThat(heldBack).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(early.request());

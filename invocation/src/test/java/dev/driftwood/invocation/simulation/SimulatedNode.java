@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.simulation;
 
+import dev.driftwood.base.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -68,11 +69,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One life of a node: the real admission, effect handler and recovery, on simulated time, with placement left to chance. */
-final class SimulatedNode implements InvocationRecovery.Runner {
+final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmission.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
     private static final int RUN_NOTES = 256;
-    private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
+    private static final Duration HEDGE_AFTER = Duration.ofMillis(600);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
@@ -186,12 +187,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private void reportIfDue(Attempt attempt) {
-        if (world.workload == Workload.HELD_BACK
-                && !attempt.isAccepted()
-                && !cancelled.contains(attempt)
-                && (contested.reportOf(attempt).hasHeldBack()
-                        || attempt.journey().takeReport(AttemptHeartbeats.INTERVAL))) {
-            world.time.spawn(life, () -> reportToGateway(attempt));
+        if (world.workload == Workload.HELD_BACK && !attempt.isAccepted() && !cancelled.contains(attempt)) {
+            attempt.earlyStart()
+                    .review(contested.holdsBack(attempt), contested.awaitsCommit(attempt))
+                    .ifPresent(word -> world.time.spawn(life, () -> tellGateway(attempt, word)));
         }
     }
 
@@ -241,9 +240,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
             } else if (!wouldStartEarly() || (world.countsEarlyRuns && suspects.includes(request.getId()))) {
-                send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
+                send.acceptThenRun(this);
             } else if (world.workload == Workload.HELD_BACK) {
-                startThenAccept(send);
+                send.runThenAccept(this, true, Deadline.after(world.time, HEDGE_AFTER), () -> {});
+ awaitHome(send);
             } else {
                 begin(Attempt.beginEarly(request, here()));
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
@@ -266,19 +266,14 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
     }
 
-    /** As a real gateway does, but by polling. */
-    private void startThenAccept(PendingSubmission send) throws HomeUnreachable {
-        begin(Attempt.beginEarly(send.request(), here()));
-        world.time.sleep(CLAIM_PATIENCE);
-        do {
-            while (send.deferralLeft().isPositive()) {
-                world.time.sleep(send.deferralLeft());
-            }
-        } while (contested.isContested(send.request().getCode().getHash())
-                ? send.deferOrRefuse()
-                : send.deferUnheard());
-        var _ = send.acceptFirst();
-        awaitHome(send);
+    @Override
+    public void startEarly(Request request, Duration age, boolean mayAwaitCommit) {
+        begin(Attempt.beginEarly(request, here(), age, mayAwaitCommit));
+    }
+
+    @Override
+    public boolean isCrowdedBy(String code) {
+        return contested.isContested(code);
     }
 
     private boolean isAdmitted(Request request) {
@@ -349,23 +344,20 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                         cancel(attempt);
                     }
                 }
-            } else if (holder == this && world.workload != Workload.HELD_BACK) {
-                world.time.spawn(life, () -> reportToGateway(attempt));
+            } else if (holder == this && world.workload != Workload.HELD_BACK && !attempt.waitsForKey()) {
+                world.time.spawn(life, () -> tellGateway(attempt, FirstStep.getDefaultInstance()));
             }
         }
     }
 
-    private void reportToGateway(Attempt attempt) {
-        FirstStep report = world.workload == Workload.HELD_BACK || attempt.waitsForKey()
-                ? contested.reportOf(attempt)
-                : FirstStep.getDefaultInstance();
+    private void tellGateway(Attempt attempt, FirstStep word) {
         if (world.reportDelay.isPositive()) {
             world.time.sleep(world.network.upTo(world.reportDelay));
         }
-        claim(attempt.request(), report).ifPresent(acceptance -> {
+        claim(attempt.request(), word).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
-            } else if (!acceptance.getIsDeferred()) {
+            } else {
                 cancel(attempt);
             }
         });

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import dev.driftwood.base.MonotonicClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +86,21 @@ final class Timeline implements MonotonicClock {
     public void sleep(Duration duration) {
         Fiber fiber = Objects.requireNonNull(running, "only spawned code may block");
         after(duration, () -> wake(fiber));
+        yielded.release();
+        awaitTurn(fiber);
+    }
+
+    @Override
+    public void sleepUntilDone(CompletableFuture<?> future, Duration duration) {
+        Fiber fiber = Objects.requireNonNull(running, "only spawned code may block");
+        var isAwake = new AtomicBoolean();
+        Runnable wakeOnce = () -> {
+            if (!isAwake.getAndSet(true)) {
+                wake(fiber);
+            }
+        };
+        after(duration, wakeOnce);
+        var _ = future.whenComplete((_, _) -> after(Duration.ZERO, wakeOnce));
         yielded.release();
         awaitTurn(fiber);
     }
