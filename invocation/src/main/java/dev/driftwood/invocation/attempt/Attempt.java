@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
@@ -69,6 +70,7 @@ public final class Attempt implements CommittingAttempt {
     private Optional<String> fallbackReason = Optional.empty();
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
+    private Optional<Consumer<Entry>> announcer = Optional.empty();
     private Consumer<String> longWaits = _ -> {};
     private @Nullable GuestMemoryLease lodger;
     private long paidOverlayBytes;
@@ -351,6 +353,17 @@ public final class Attempt implements CommittingAttempt {
     @Override
     public boolean mayBeRefused() {
         return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted() && !earlyStart.isAdmitted());
+    }
+
+    /** Call it before the attempt runs. */
+    public void announceThrough(Consumer<Entry> gateway) {
+        announcer = Optional.of(gateway);
+    }
+
+    /** The record of a call that has a notice keeps the arguments, which an attempt may have left behind. */
+    @Override
+    public Optional<Consumer<Entry>> waitingClient() {
+        return announcer.filter(_ -> earlyStart.mayAwaitCommit() && !request.hasOrigin() && request.getNotify().isEmpty());
     }
 
     /** It matters only until the attempt is accepted. */

@@ -47,6 +47,10 @@ public final class EarlyStart {
                 .build();
     }
 
+    boolean mayAwaitCommit() {
+        return mayAwaitCommit;
+    }
+
     boolean isAdmitted() {
         return isAdmitted;
     }

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.invocation.wire.Entry;
+import java.util.function.Consumer;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Request;
@@ -19,6 +21,11 @@ public interface CommittingAttempt {
     InvocationNumber number();
 
     void acceptedAs(InvocationNumber number);
+
+    /** Present if its client waits, and takes the outcome there before home has recorded it. */
+    default Optional<Consumer<Entry>> waitingClient() {
+        return Optional.empty();
+    }
 
     /** Its time begins to run only when it is accepted. */
     default Optional<InvocationDeadline> deadline() {

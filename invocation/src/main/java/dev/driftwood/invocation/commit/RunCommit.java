@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.invocation.home.EarlyAnswers;
 import static dev.driftwood.invocation.home.InvocationDeadline.COMMANDS_OF_A_ROUND;
 
 import com.google.protobuf.ByteString;
@@ -165,6 +166,7 @@ record RunCommit(
                 .addAllKeys(listed.stream().map(RunCommit::planned).toList())
                 .setDecidingKey(listed.stream().map(Change::name).toList().indexOf(deciding))
                 .setEnding(ending)
+                .setIsAnsweredAtWrite(!needsRows() && attempt.waitingClient().isPresent())
                 .build();
         Verdict plan = plan(direct);
         if (!plan.getGranted()) {
@@ -181,12 +183,24 @@ record RunCommit(
                 throw full;
             }
             result = new CommitResult.Applied(written.get());
+        } catch (StoreException silence) {
+            if (direct.getIsAnsweredAtWrite()) {
+                new EarlyAnswers(steps.homes(), clock).renounce(attempt.number(), round.number());
+            }
+            throw silence;
         }
-        if (result instanceof CommitResult.Applied(var writes)) {
+        if (!(result instanceof CommitResult.Applied(var writes))) {
+            abort(round, contestedKeyOf(result));
+            return afterRefusal(result);
+        }
+        // A write that made no version is left to home, which knows what that means.
+        WriteResult.Written write = writes.get(deciding);
+        if (!direct.getIsAnsweredAtWrite() || write == null || write.version() == 0) {
             return finish(round, direct, writes);
         }
-        abort(round, contestedKeyOf(result));
-        return afterRefusal(result);
+        attempt.waitingClient().orElseThrow().accept(EarlyAnswers.outcomeOf(attempt.number(), attempt.request(), plan, direct, write));
+        var _ = finish(round, direct, writes);
+        return Optional.of(new CommitOutcome.Ended(Optional.empty()));
     }
 
     /** Unless it has applied the deciding write, that write is barred when this returns. */

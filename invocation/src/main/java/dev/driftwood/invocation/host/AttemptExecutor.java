@@ -203,6 +203,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Pending
     private LocalAttempt visit(Attempt attempt, GuestMemoryLease lodger) {
         attempt.journey().reportQueuesTo(admission.observerOf(attempt.request()));
         attempt.lodgeWith(lodger);
+        attempt.announceThrough(announce);
         return new LocalAttempt(attempt, lodger);
     }
 

@@ -245,12 +245,12 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
                 send.runThenAccept(this, true, Deadline.after(world.time, HEDGE_AFTER), () -> {});
  awaitHome(send);
             } else {
-                begin(Attempt.beginEarly(request, here()));
+                startEarly(request, Duration.ZERO, world instanceof Storm);
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
                 var _ = send.acceptFirst();
                 awaitHome(send);
                 if (!send.isAwaitingHome() && PendingSubmission.isRunnable(send.verdict())) {
-                    begin(Attempt.beginEarly(request, here()));
+                    startEarly(request, Duration.ZERO, world instanceof Storm);
                 }
             }
             send.obstacle().ifPresent(obstacle -> blockedSends.remember(request, obstacle));
@@ -398,6 +398,10 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
+        attempt.announceThrough(answer -> {
+ world.record.answered(answer);
+ admission.learnFrom(answer);
+});
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
         CrashSuspects.Note note = suspects.noteRunOf(attempt.id());
