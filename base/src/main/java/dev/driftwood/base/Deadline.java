@@ -1,7 +1,7 @@
 package dev.driftwood.base;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A moment on a clock after which a caller stops waiting. Between nodes, send what remains. */

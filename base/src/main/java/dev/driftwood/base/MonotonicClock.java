@@ -1,10 +1,10 @@
 package dev.driftwood.base;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Time that never goes back, and that keeps running while the process is paused. A test passes in one that it moves itself. */
 public interface MonotonicClock {

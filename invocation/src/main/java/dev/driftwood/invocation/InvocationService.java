@@ -42,6 +42,7 @@ import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.RankClockGossip;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -174,7 +175,8 @@ public final class InvocationService implements AutoCloseable {
                 Thread::startVirtualThread,
                 System::nanoTime);
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var claims = new EarlyAttemptClaimService(transport);
+        var sends = new WaitingSends(memory, clock);
+        var claims = new EarlyAttemptClaimService(transport, sends);
         crashReports = new CrashReports(transport, clock);
         maps = cluster.maps();
         var store = new StoreEffects(cluster.store(), breaker, memory);
@@ -184,9 +186,10 @@ public final class InvocationService implements AutoCloseable {
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
-        var completionNotifier = new CompletionNotifier(transport, memory, ended -> {
+        var completionNotifier = new CompletionNotifier(transport, ended -> {
             admission.learnFrom(ended);
             statistics.countEnded(ended);
+            sends.deliver(ended);
         });
         tracing = Tracing.of(settings.tracing(), transport.self().name());
         Consumer<Entry> announce = ended -> {
@@ -278,8 +281,7 @@ public final class InvocationService implements AutoCloseable {
                         homes,
                         breaker,
                         host,
-                        claims,
-                        completionNotifier,
+                        sends,
                         statistics,
                         tracing,
                         new SpeculationBudget(),

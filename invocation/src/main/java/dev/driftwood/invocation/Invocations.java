@@ -1,11 +1,11 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.invocation.home.InvocationDeadline;
-import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InvocationReply.Reason;
+import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
@@ -114,7 +114,11 @@ public final class Invocations {
     private InvocationReply submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
         Deadline timeToReply = Deadline.after(submitter.clock(), InvocationDeadline.PROMISED_ANSWER);
         return switch (submitter.submit(permit, wait)) {
-            case Submitter.Result.Recorded(var entry) -> replyWith(entry.getRequest().getSeed() == permit.request().getSeed() ? entry : earlyAnswers.settled(entry, timeToReply.remaining()));
+            case Submitter.Result.Recorded(var entry) ->
+                replyWith(
+                        entry.getRequest().getSeed() == permit.request().getSeed()
+                                ? entry
+                                : earlyAnswers.settled(entry, timeToReply.remaining()));
             case Submitter.Result.Denied(var why) -> refuse(Reason.CONFLICT, why);
             case Submitter.Result.Withdrawn(var obstacle) -> {
                 SendAdmission.Rejected rejected = admission.rejectFor(permit.request(), obstacle);
@@ -132,7 +136,9 @@ public final class Invocations {
 
     private Optional<Entry> findSettled(String id) throws HomeUnreachable {
         Optional<Entry> found = homes.find(id);
-        return found.isPresent() ? Optional.of(earlyAnswers.settled(found.get(), InvocationDeadline.CALL_PATIENCE)) : found;
+        return found.isPresent()
+                ? Optional.of(earlyAnswers.settled(found.get(), InvocationDeadline.CALL_PATIENCE))
+                : found;
     }
 
     private InvocationReply replyWith(Entry entry) {

@@ -1,19 +1,17 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
-import dev.driftwood.invocation.host.AttemptExecutor;
-import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.CrashSuspects;
-import dev.driftwood.invocation.host.EarlyAttemptClaimService;
+import dev.driftwood.invocation.host.GatewayNode;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
@@ -29,9 +27,8 @@ import java.util.List;
 record Submitter(
         HomeClient homes,
         ShardCircuitBreaker breaker,
-        AttemptExecutor host,
-        EarlyAttemptClaimService claims,
-        CompletionNotifier endings,
+        GatewayNode host,
+        WaitingSends sends,
         InvocationStatistics statistics,
         Tracing tracing,
         SpeculationBudget speculation,
@@ -64,8 +61,7 @@ record Submitter(
         Request request = permit.request();
         var send =
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
-        try (CompletionNotifier.Waiter waiter = endings.expect(request);
-                var _ = claims.expect(send)) {
+        try (WaitingSends.Waiter waiter = sends.expect(send)) {
             boolean startsEarly = startsEarly(permit, wait);
             Deadline overdueAt =
                     Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
@@ -94,7 +90,7 @@ record Submitter(
             if (PendingSubmission.isRunnable(verdict)
                     && !overdueAt.hasPassed()
                     && overdueAt.remaining().compareTo(wait) < 0
-                    && !waiter.hasEndedBy(overdueAt)) {
+                    && waiter.await(overdueAt).isEmpty()) {
                 hedge(send, false);
             }
             Entry entry = await(verdict, waiter, deadline);
@@ -162,7 +158,9 @@ record Submitter(
 
     /** A client that hardly waits may have to act before its function can end, so only rivals for its keys delay its reply. */
     private boolean mayAwaitCommit(Request request, Duration wait) {
-        return wait.compareTo(AcceptanceTimes.ASK_AT) >= 0 || request.hasOrigin() || host.hasRivals(request.getCode().getHash());
+        return wait.compareTo(AcceptanceTimes.ASK_AT) >= 0
+                || request.hasOrigin()
+                || host.hasRivals(request.getCode().getHash());
     }
 
     /**
@@ -171,7 +169,7 @@ record Submitter(
      * attempts are slow because they queue, and doubling them would only lengthen the queue.
      */
     private void hedge(PendingSubmission send, boolean mayAwaitCommit) {
- Request request = send.request();
+        Request request = send.request();
         String code = request.getCode().getHash();
         Duration cpu = host.usualCpu(code);
         if (cpu.isPositive() && !isHeldBack(request) && host.admitBackground(code) && speculation.tryHedge(cpu)) {
@@ -179,17 +177,15 @@ record Submitter(
         }
     }
 
-    private Entry await(Verdict accepted, CompletionNotifier.Waiter waiter, Deadline deadline) {
+    private Entry await(Verdict accepted, WaitingSends.Waiter waiter, Deadline deadline) {
         Entry entry = accepted.getEntry();
         Duration interval = accepted.getGranted() ? ASK_INTERVAL : FIRST_ASK_WHEN_JOINED;
-        try {
-            while (!entry.hasEnding() && !deadline.hasPassed()) {
-                Entry known = entry;
-                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known, deadline));
-                interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+        while (!entry.hasEnding()
+                && !deadline.hasPassed()
+                && !Thread.currentThread().isInterrupted()) {
+            Entry known = entry;
+            entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known, deadline));
+            interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
         }
         return entry;
     }

@@ -13,13 +13,13 @@ import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.MemoryHome;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
-import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.CrashSuspects;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -138,7 +138,8 @@ class CrowdedGatewayTest {
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
                 meters);
-        var claims = new EarlyAttemptClaimService(transport);
+        var sends = new WaitingSends(new Budget("endings", 1 << 20), clock);
+        var claims = new EarlyAttemptClaimService(transport, sends);
         var sharing = new PrefixSharing(false, 0, transport, null, meters);
         var attemptHeartbeats = new AttemptHeartbeats(transport, null, claims, null, pool);
         var host = new AttemptExecutor(
@@ -150,8 +151,7 @@ class CrowdedGatewayTest {
                 homes,
                 LookUps.breakerOfOneHealthyShard(),
                 host,
-                claims,
-                new CompletionNotifier(transport, new Budget("endings", 1 << 20), _ -> {}),
+                sends,
                 null,
                 Tracing.OFF,
                 new SpeculationBudget(),
@@ -172,7 +172,7 @@ class CrowdedGatewayTest {
                         LoneTransport.SELF,
                         null,
                         submitter.breaker(),
-                        submitter.host(),
+                        (AttemptExecutor) submitter.host(),
                         memory,
                         Tracing.OFF,
                         slowStart,

@@ -92,7 +92,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         slowStart,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
-                new Submitter(homes, breaker, null, null, null, null, null, new SpeculationBudget(), null, clock),
+                new Submitter(homes, breaker, null, null, null, null, new SpeculationBudget(), null, clock),
                 new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
                 entry -> entry);
         return invocations.invoke(

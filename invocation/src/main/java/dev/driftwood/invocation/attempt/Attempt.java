@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.PackedEarlyStart;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
@@ -20,8 +18,10 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.EarlierOutputs;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
@@ -110,7 +110,9 @@ public final class Attempt implements CommittingAttempt {
     public static Attempt beginEarly(Request request, AttemptTrace.Stop here, Duration age, boolean mayAwaitCommit) {
         Attempt attempt = beginEarly(request, here);
         attempt.journey.wasAdmittedAfter(age);
-        attempt.earlyStart = new EarlyStart(attempt.journey, PackedEarlyStart.newBuilder().setMayAwaitCommit(mayAwaitCommit).build());
+        attempt.earlyStart = new EarlyStart(
+                attempt.journey,
+                PackedEarlyStart.newBuilder().setMayAwaitCommit(mayAwaitCommit).build());
         return attempt;
     }
 
@@ -146,7 +148,7 @@ public final class Attempt implements CommittingAttempt {
                 .setOverlay(overlay.pack())
                 .setTurns(turns.pack())
                 .setIsRetry(isRetry)
-.setEarlyStart(earlyStart.pack())
+                .setEarlyStart(earlyStart.pack())
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
@@ -363,7 +365,9 @@ public final class Attempt implements CommittingAttempt {
     /** The record of a call that has a notice keeps the arguments, which an attempt may have left behind. */
     @Override
     public Optional<Consumer<Entry>> waitingClient() {
-        return announcer.filter(_ -> earlyStart.mayAwaitCommit() && !request.hasOrigin() && request.getNotify().isEmpty());
+        return announcer.filter(_ -> earlyStart.mayAwaitCommit()
+                && !request.hasOrigin()
+                && request.getNotify().isEmpty());
     }
 
     /** It matters only until the attempt is accepted. */

@@ -65,7 +65,10 @@ public final class EarlyStart {
         if (!isAdmitted && isHeldBack) {
             return isAged(AcceptanceTimes.ASK_AT) ? say(REFUSE) : Optional.empty();
         }
-        if (hasRivals && mayAwaitCommit ? isAged(AcceptanceTimes.RIVALS_ASK_AT) : hasPassed(journey.beganAtNanos(), ADMITTED_AFTER)) {
+        boolean staysRefusable = hasRivals && mayAwaitCommit;
+        if (staysRefusable
+                ? isAged(AcceptanceTimes.RIVALS_ASK_AT)
+                : hasPassed(journey.beganAtNanos(), ADMITTED_AFTER)) {
             isAdmitted = true;
         }
         return isAdmitted && (!mayAwaitCommit || isAged(AcceptanceTimes.ASK_AT)) ? say(ACCEPT) : Optional.empty();

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.commit;
 
-import dev.driftwood.invocation.wire.Entry;
-import java.util.function.Consumer;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** An attempt, as its commit sees it. One that started early learns its number from its first step at home. */
 public interface CommittingAttempt {

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.commit;
 
-import dev.driftwood.invocation.home.EarlyAnswers;
 import static dev.driftwood.invocation.home.InvocationDeadline.COMMANDS_OF_A_ROUND;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
@@ -198,7 +198,9 @@ record RunCommit(
         if (!direct.getIsAnsweredAtWrite() || write == null || write.version() == 0) {
             return finish(round, direct, writes);
         }
-        attempt.waitingClient().orElseThrow().accept(EarlyAnswers.outcomeOf(attempt.number(), attempt.request(), plan, direct, write));
+        attempt.waitingClient()
+                .orElseThrow()
+                .accept(EarlyAnswers.outcomeOf(attempt.number(), attempt.request(), plan, direct, write));
         var _ = finish(round, direct, writes);
         return Optional.of(new CommitOutcome.Ended(Optional.empty()));
     }
@@ -409,7 +411,8 @@ record RunCommit(
     }
 
     private boolean hasTimeToDecide() {
-        return callsDeadline().leavesTimeToEndWith(COMMANDS_OF_A_ROUND, steps.homes().commandTime(shards()));
+        return callsDeadline()
+                .leavesTimeToEndWith(COMMANDS_OF_A_ROUND, steps.homes().commandTime(shards()));
     }
 
     private InvocationDeadline callsDeadline() {

@@ -1,13 +1,12 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.invocation.home.AcceptanceTimes;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.AwaitedVersions;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;

@@ -178,7 +178,8 @@ final class CommitLedger {
 
     Verdict noteUnanswered(Entry entry, int round) {
         if (isAt(entry, round)) {
-            entries.update(entry.toBuilder().setRound(entry.getRound().toBuilder().clearIsAnsweredAtWrite()));
+            entries.update(
+                    entry.toBuilder().setRound(entry.getRound().toBuilder().clearIsAnsweredAtWrite()));
         }
         return DENIED;
     }

@@ -50,7 +50,8 @@ public record EarlyAnswers(HomeClient homes, MonotonicClock clock) {
                 entry.isEmpty() || entry.get().getRound().getIsAnsweredAtWrite();
                 pause = pause.multipliedBy(3).dividedBy(2)) {
             if (!deadline.pause(pause)) {
-                throw new HomeUnreachable(true, new NotApplied("it has yet to learn whether the call's write was made"));
+                throw new HomeUnreachable(
+                        true, new NotApplied("it has yet to learn whether the call's write was made"));
             }
             try {
                 entry = homes.find(found.getRequest().getId());

@@ -49,7 +49,8 @@ public final class HomeClient {
     private static final Duration CENSUS_PATIENCE = GroupCalls.TIME_TO_OUTLAST_A_RESTART;
 
     /** A slow home is waited for until then. */
-    private static final Duration LONGEST_ACCEPTANCE = AcceptanceTimes.TIME_TO_ACCEPT.minus(AcceptanceTimes.LATEST_PROPOSAL);
+    private static final Duration LONGEST_ACCEPTANCE =
+            AcceptanceTimes.TIME_TO_ACCEPT.minus(AcceptanceTimes.LATEST_PROPOSAL);
 
     private static final int MAX_PROPOSALS = 5;
 
@@ -93,6 +94,10 @@ public final class HomeClient {
         this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
+    }
+
+    MonotonicClock clock() {
+        return clock;
     }
 
     public RecordRetention retention() {
@@ -218,8 +223,7 @@ public final class HomeClient {
             Verdict verdict = commit(
                     home,
                     Command.newBuilder().setAccept(accept),
-                    stepDeadline(
-                            List.of(home), CALL_PATIENCE, Deadline.after(clock, LONGEST_ACCEPTANCE)));
+                    stepDeadline(List.of(home), CALL_PATIENCE, Deadline.after(clock, LONGEST_ACCEPTANCE)));
             stamps.put(shardOf.apply(home), verdict.getStamp());
             return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {

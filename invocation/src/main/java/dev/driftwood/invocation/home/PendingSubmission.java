@@ -180,6 +180,10 @@ public final class PendingSubmission {
 
     /** Waits for home's answer. Call it only once the send is no longer open. */
     public Verdict verdict() throws HomeUnreachable {
+        while (!verdict.isDone() && !Thread.currentThread().isInterrupted()) {
+            var _ = Deadline.after(homes.clock(), AcceptanceTimes.LATEST_PROPOSAL)
+                    .awaitDone(verdict);
+        }
         try {
             return verdict.join();
         } catch (CompletionException e) {

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
@@ -35,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets attempts onto this node while it has room, and gives each a virtual thread that handles its effects. */
-public final class AttemptExecutor implements InvocationRecovery.Runner, PendingSubmission.Runner {
+public final class AttemptExecutor implements InvocationRecovery.Runner, GatewayNode {
     private static final Logger log = LoggerFactory.getLogger(AttemptExecutor.class);
 
     private interface Opening {
@@ -80,22 +79,27 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Pending
         return admission.admit(request, isShared).join().map(_ -> request);
     }
 
+    @Override
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }
 
+    @Override
     public void observeCommit(Request request, Duration latency) {
         admission.observeCommit(InvocationAdmission.flowOf(request), latency);
     }
 
+    @Override
     public void learnFrom(Entry ended) {
         admission.learnFrom(ended);
     }
 
+    @Override
     public void forget(Request request) {
         admission.forget(request);
     }
 
+    @Override
     public boolean isInBurst(Request request) {
         return admission.isInBurst(InvocationAdmission.flowOf(request));
     }
@@ -105,15 +109,17 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Pending
         return attemptHeartbeats.isCrowdedBy(code);
     }
 
+    @Override
     public boolean hasRivals(String code) {
         return attemptHeartbeats.hasRivals(code);
     }
 
+    @Override
     public boolean admitQuestion() {
         return admission.admitQuestion();
     }
 
-    /** How long messages now wait for a thread. */
+    @Override
     public Duration lag() {
         return admission.schedulingDelay();
     }
@@ -138,7 +144,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Pending
         run(Attempt.beginEarly(request, here, age, mayAwaitCommit), true);
     }
 
-    /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
+    @Override
     public void startHedge(Request request, Duration age, boolean mayAwaitCommit) {
         LocalAttempt visit = visit(Attempt.beginEarly(request, here, age, mayAwaitCommit));
         welcome(visit, function -> handler.start(visit.attempt(), function, visit.lodger()));

@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.attempt.EarlyStart;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.EarlyStart;
 import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.home.InvocationNumber;

@@ -1,9 +1,7 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.attempt.Attempt;
-import dev.driftwood.invocation.home.PendingSubmission;
-import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,9 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.home.AcceptanceTimes;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.commit.WaitingGateways;
-import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -15,15 +13,10 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 
-/**
- * Takes an early attempt's claim to the {@link PendingSubmission} that started it. An attempt that is given no number stops, so the
- * number outlasts the reply to a client that does not wait.
- */
+/** Takes the claim of an attempt that started early to its gateway. */
 public final class EarlyAttemptClaimService implements WaitingGateways {
     private static final Rpc<Claim, Acceptance> CLAIM =
             Rpc.of("invocation.claim", TrafficClass.CONTINUATION, Claim.parser(), Acceptance.parser());
@@ -33,43 +26,11 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
 
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
-    private static final int ACCEPTANCES_REMEMBERED = 4096;
-
     private final Transport transport;
-    private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
 
-    private final Map<SendId, Acceptance> answered = Caffeine.newBuilder()
-            .maximumSize(ACCEPTANCES_REMEMBERED)
-            .expireAfterWrite(PATIENCE)
-            .executor(Runnable::run)
-            .<SendId, Acceptance>build()
-            .asMap();
-
-    public EarlyAttemptClaimService(Transport transport) {
+    public EarlyAttemptClaimService(Transport transport, WaitingSends sends) {
         this.transport = transport;
-        transport.serve(CLAIM, (claim, _) -> {
-            var key = new SendId(claim.getId(), claim.getSeed());
-            PendingSubmission send = sends.get(key);
-            return send == null
-                    ? answered.getOrDefault(key, Acceptance.getDefaultInstance())
-                    : send.claim(claim.getFirst());
-        });
-    }
-
-    public interface Registration extends AutoCloseable {
-        @Override
-        void close();
-    }
-
-    public Registration expect(PendingSubmission send) {
-        var key = SendId.of(send.request());
-        sends.put(key, send);
-        return () -> {
-            if (send.mayBeRunning() && !send.isAwaitingHome()) {
-                answered.put(key, send.claim(FirstStep.getDefaultInstance()));
-            }
-            sends.remove(key);
-        };
+        transport.serve(CLAIM, (claim, _) -> sends.claim(claim));
     }
 
     @Override

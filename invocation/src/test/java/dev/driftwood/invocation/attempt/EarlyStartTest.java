@@ -21,7 +21,8 @@ class EarlyStartTest {
         assertThat(firstWordWithin(2900, false, false)).isEmpty();
         assertThat(attempt.mayBeRefused()).isFalse();
 
-        assertThat(firstWordWithin(100, false, false).orElseThrow().hasBlocked()).isFalse();
+        assertThat(firstWordWithin(100, false, false).orElseThrow().hasBlocked())
+                .isFalse();
     }
 
     @Test

@@ -1,19 +1,18 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Verdict;
-import java.util.concurrent.CompletableFuture;
-import dev.driftwood.base.MonotonicClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
@@ -30,6 +29,7 @@ import dev.driftwood.store.wire.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -197,7 +197,8 @@ class PendingSubmissionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aSendWhoseAttemptIsSilentIsAcceptedAndRunAgainUnlessItsGatewayIsCrowded(boolean isCrowded) throws HomeUnreachable {
+    void aSendWhoseAttemptIsSilentIsAcceptedAndRunAgainUnlessItsGatewayIsCrowded(boolean isCrowded)
+            throws HomeUnreachable {
         PendingSubmission send = send("id", NOON);
         var node = new LosingNode(isCrowded);
 

@@ -1,16 +1,16 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.base.VirtualClock;
-import dev.driftwood.invocation.home.AcceptanceTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.commit.WaitingGateways;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -114,7 +114,8 @@ class WorkerPoolTest {
             return Optional.empty();
         };
         var clock = new VirtualClock(0);
-        Attempt early = Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles(), _ -> {}, clock));
+        Attempt early = Attempt.beginEarly(
+                Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles(), _ -> {}, clock));
 
         try (Transport transport = LoneTransport.open();
                 var guestMemoryPool =

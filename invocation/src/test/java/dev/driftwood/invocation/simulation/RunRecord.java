@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.invocation.InvocationRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
@@ -67,7 +67,7 @@ final class RunRecord {
         refusedSeeds.add(request.getSeed());
     }
 
-    /** Its client has been told this before its home has it. */
+    /** Its client may have been told this, even before its home has it. */
     void answered(Entry answer) {
         invocationOf(answer).answer = answer;
     }
@@ -79,7 +79,9 @@ final class RunRecord {
         assertThat(byId.computeIfAbsent(entry.getRequest().getId(), _ -> invocation))
                 .as("the id of %s names one invocation", id)
                 .isSameAs(invocation);
-        assertThat(invocation.answer == null || entry.hasEnding() || entry.getRound().getIsAnsweredAtWrite())
+        assertThat(invocation.answer == null
+                        || entry.hasEnding()
+                        || entry.getRound().getIsAnsweredAtWrite())
                 .as("%s is not called pending after its answer", id)
                 .isTrue();
         if (invocation.ended != null) {
@@ -129,7 +131,9 @@ final class RunRecord {
                     .as("an answer: %s ends in time", id)
                     .isLessThan(ANSWER_TIME);
             if (invocation.answer != null) {
-                assertThat(InvocationRecord.of(ended)).as("%s ends as it was answered", id).isEqualTo(InvocationRecord.of(invocation.answer));
+                assertThat(InvocationRecord.of(ended))
+                        .as("%s ends as it was answered", id)
+                        .isEqualTo(InvocationRecord.of(invocation.answer));
             }
             assertThat(refusedSeeds).as("a refused send of %s never runs", id).doesNotContain(invocation.seed);
             if (ended.getEnding().hasFault()) {

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.base.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -8,6 +7,7 @@ import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.SimulatedGateway;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
@@ -27,10 +27,10 @@ import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
-import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.ContestedFunctions;
 import dev.driftwood.invocation.host.CrashSuspects;
 import dev.driftwood.invocation.host.ExcusedAttempts;
+import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
@@ -39,6 +39,7 @@ import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
@@ -69,11 +70,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One life of a node: the real admission, effect handler and recovery, on simulated time, with placement left to chance. */
-final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmission.Runner {
+final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
     private static final int RUN_NOTES = 256;
-    private static final Duration HEDGE_AFTER = Duration.ofMillis(600);
+    private static final List<Duration> WAITS =
+            List.of(Duration.ZERO, Duration.ofSeconds(1), InvocationDeadline.PROMISED_ANSWER);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
@@ -86,6 +88,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
     private final HomeClient homes;
     private final LongBuffer runNotes;
     private final CrashSuspects suspects;
+    private final SimulatedGateway gateway;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
@@ -127,6 +130,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
                 new Budget("entries", Integer.MAX_VALUE),
                 world.time);
         suspects = new CrashSuspects(runNotes);
+        gateway = new SimulatedGateway(homes, breaker, this, suspects, world.time);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
@@ -215,11 +219,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            long sentAt = world.time.nanos();
-            var send = new PendingSubmission(
-                    homes,
-                    request,
-                    () -> Duration.ofNanos(world.workload == Workload.HELD_BACK ? world.time.nanos() - sentAt : 0));
+            var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);
@@ -228,8 +228,9 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
         });
     }
 
-    /** If it starts before it is accepted, its gateway's patience is left to chance. */
+    /** Unless the real submitter has it, its gateway's patience is left to chance. */
     private boolean isRefused(PendingSubmission send) {
+        long sentAt = world.time.nanos();
         Request request = send.request();
         KeyHash home = InvocationIds.homeOf(request.getId());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
@@ -239,11 +240,10 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
+            } else if (world.workload == Workload.HELD_BACK) {
+                return submit(request, sentAt).isEmpty();
             } else if (!wouldStartEarly() || (world.countsEarlyRuns && suspects.includes(request.getId()))) {
                 send.acceptThenRun(this);
-            } else if (world.workload == Workload.HELD_BACK) {
-                send.runThenAccept(this, true, Deadline.after(world.time, HEDGE_AFTER), () -> {});
- awaitHome(send);
             } else {
                 startEarly(request, Duration.ZERO, world instanceof Storm);
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
@@ -262,8 +262,67 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
     }
 
     private boolean wouldStartEarly() {
-        return world.workload == Workload.HELD_BACK
-                || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
+        return world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean();
+    }
+
+    private Optional<Entry> submit(Request request, long sentAt) throws HomeUnreachable {
+        world.gatewaysBySeed.put(request.getSeed(), new SimulatedSends(world, life, gateway.sends()));
+        Duration wait = world instanceof Storm ? WAITS.get(world.random.nextInt(WAITS.size())) : WAITS.getLast();
+        Optional<Entry> reply = gateway.submit(request, sentAt, wait, obstacle -> {
+            if (!obstacle.getIsOverloaded()) {
+                blockedSends.remember(request, obstacle);
+            }
+        });
+        reply.filter(Entry::hasEnding).ifPresent(world.record::answered);
+        return reply;
+    }
+
+    private void announce(Entry ended) {
+        admission.learnFrom(ended);
+        world.record.answered(ended);
+        Optional.ofNullable(world.gatewaysBySeed.get(ended.getRequest().getSeed()))
+                .ifPresent(to -> to.announce(ended));
+    }
+
+    @Override
+    public void startHedge(Request request, Duration age, boolean mayAwaitCommit) {
+        startEarly(request, age, mayAwaitCommit);
+    }
+
+    @Override
+    public boolean admitBackground(String code) {
+        return true;
+    }
+
+    @Override
+    public boolean admitQuestion() {
+        return true;
+    }
+
+    @Override
+    public void observeCommit(Request request, Duration latency) {}
+
+    @Override
+    public void learnFrom(Entry ended) {
+        admission.learnFrom(ended);
+    }
+
+    @Override
+    public void forget(Request request) {}
+
+    @Override
+    public boolean isInBurst(Request request) {
+        return world.random.nextBoolean();
+    }
+
+    @Override
+    public boolean hasRivals(String code) {
+        return contested.hasRivals(code);
+    }
+
+    @Override
+    public Duration lag() {
+        return Duration.ZERO;
     }
 
     @Override
@@ -285,6 +344,10 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
     }
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
+        SimulatedSends real = world.gatewaysBySeed.get(request.getSeed());
+        if (real != null) {
+            return real.claim(request, first);
+        }
         world.time.sleep(world.network.latency());
         for (SimulatedNode gateway : world.nodes) {
             PendingSubmission send = gateway.sends.get(request.getSeed());
@@ -372,7 +435,10 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
 
     @Override
     public Duration usualCpu(String code) {
-        return admission.usualCpu(code);
+        // Only a function that is known to compute is hedged.
+        return world instanceof Storm && world.workload == Workload.HELD_BACK
+                ? Duration.ofNanos(1)
+                : admission.usualCpu(code);
     }
 
     @Override
@@ -398,16 +464,13 @@ final class SimulatedNode implements InvocationRecovery.Runner, PendingSubmissio
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
-        attempt.announceThrough(answer -> {
- world.record.answered(answer);
- admission.learnFrom(answer);
-});
+        attempt.announceThrough(this::announce);
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
         CrashSuspects.Note note = suspects.noteRunOf(attempt.id());
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
-                    .ifPresent(admission::learnFrom);
+                    .ifPresent(this::announce);
             attempts.remove(attempt);
             note.close();
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
