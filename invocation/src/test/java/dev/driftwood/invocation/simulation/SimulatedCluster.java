@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +47,8 @@ final class SimulatedCluster {
     final Map<SimulatedMachine, List<SimulatedMachine>> cuts = new HashMap<>();
 
     final Sabotage sabotage;
+
+    UnaryOperator<Recollection> tampering = UnaryOperator.identity();
 
     private final Timeline time;
     private final Random random;
@@ -157,7 +160,7 @@ final class SimulatedCluster {
                 ? Optional.of(Recollection.newBuilder()
                         .setNode(machineAt(from).id().toString())
                         .build())
-                : answer;
+                : answer.map(tampering);
     }
 
     private void checkNotSilenced(SimulatedMachine machine) {

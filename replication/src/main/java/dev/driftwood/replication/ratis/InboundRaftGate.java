@@ -19,11 +19,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -36,6 +38,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
@@ -91,21 +94,21 @@ final class InboundRaftGate {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
+        Optional<? extends MessageLite> reply = switch (request.getKind()) {
+            case APPEND ->
+                append(
+                        fitting(takeable(AppendEntriesRequestProto.parseFrom(body)), request.getSettlesDoubt()),
+                        request,
+                        deadline);
+            case VOTE -> Optional.of(vote(RequestVoteRequestProto.parseFrom(body), deadline));
+            case TAKE_OVER -> Optional.of(takeOver(StartLeaderElectionRequestProto.parseFrom(body)));
+            case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
+        };
         return voteGuard
                 .enclose(
                         request.getKind(),
-                        switch (request.getKind()) {
-                            case APPEND ->
-                                append(
-                                        fitting(
-                                                takeable(AppendEntriesRequestProto.parseFrom(body)),
-                                                request.getSettlesDoubt()),
-                                        roundGapFor(request),
-                                        deadline);
-                            case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
-                            case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
-                            case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
-                        })
+                        reply.isPresent() ? reply.get() : AppendEntriesReplyProto.getDefaultInstance())
+                .setContradicts(reply.isEmpty())
                 .build();
     }
 
@@ -164,6 +167,8 @@ final class InboundRaftGate {
                     && info.getCurrentTerm() == rest.getTerm()
                     && RatisConversions.peerId(leader).equals(info.getLeaderId())
                     && division.getRaftLog().getLastCommittedIndex() == rest.getIndex()
+                    // A longer log shows that the leader has gone back in time, which a heartbeat's reply tells it.
+                    && division.getRaftLog().getFlushIndex() <= rest.getIndex()
                     && IdleWakeUpPatch.restartElectionTimer(division, Duration.ofMillis(rest.getSleepMillis()));
         } finally {
             gate.unlock();
@@ -213,8 +218,9 @@ final class InboundRaftGate {
                 Math.min(append.getRoundGapMillis(), host.batching().roundGap().toMillis()));
     }
 
-    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Duration roundGap, Deadline deadline)
-            throws Refused {
+    /** Empty if the request contradicts an earlier one. */
+    private Optional<AppendEntriesReplyProto> append(
+            AppendEntriesRequestProto request, Envelope envelope, Deadline deadline) throws Refused {
         boolean hasEntries = request.getEntriesCount() > 0;
         if (request.getLeaderTerm() < voteGuard.lastDoubtfulTerm()) {
             throw new Refused("this replica may have voted in a later term");
@@ -222,7 +228,10 @@ final class InboundRaftGate {
         // A heartbeat's reply acknowledges earlier entries too.
         long reach = RatisConversions.lastIndexOf(request);
         var promise = new AtomicReference<Optional<Progress>>(Optional.empty());
-        AppendEntriesReplyProto reply = alone(() -> {
+        Optional<AppendEntriesReplyProto> reply = alone(() -> {
+            if (appends.contradictsLog(request)) {
+                return Optional.empty();
+            }
             pause.beginIfLeftAloneBy(request.getEntriesList());
             AppendEntriesReplyProto appended;
             try {
@@ -239,14 +248,22 @@ final class InboundRaftGate {
             if (appended.getResult() == AppendResult.SUCCESS) {
                 promise.set(voteGuard.acknowledge(request.getLeaderTerm(), reach, deadline));
             }
-            return appended;
+            return Optional.of(appended);
         });
         if (hasEntries) {
             nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
         }
-        if (reply.getResult() == AppendResult.SUCCESS
+        Set<NodeId> holders =
+                envelope.getHoldersList().stream().map(NodeId::parse).collect(Collectors.toSet());
+        boolean acknowledges = reply.isPresent() && reply.get().getResult() == AppendResult.SUCCESS;
+        if (acknowledges
                 ? !voteGuard.awaitMayAcknowledge(
-                        Objects.requireNonNull(promise.get()), request.getLeaderCommit(), roundGap, deadline)
+                        Objects.requireNonNull(promise.get()),
+                        request.getLeaderCommit(),
+                        holders,
+                        false,
+                        roundGapFor(envelope),
+                        deadline)
                 : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }
