@@ -25,4 +25,7 @@ Each version's row is about 4 bytes longer.
 **What is left.** A delete and a new write that both came before the upgrade from V47 are taken for an overwrite. A call for a `delete` event is never checked, so what it
 makes of a later version is removed only by the next event.
 
+**A false alarm.** A campaign with triggers said that one never acted on a version 2. A script had read version 1 and put twice, which committed version 3 alone.
+The checker knew such skipped numbers only where the function was told them, and now derives them after a read too.
+
 **Tests.** `DeletedObjectsTest`, a job in `JobsTest`, and a delete before each entry of each kind of commit in `CommitCoordinatorTest`.

@@ -162,6 +162,9 @@ final class ScriptReplay {
                 if (ownVersion != 0) {
                     write(step, ownVersion, condition, writesLeft > 0);
                     condition = Request.ALWAYS;
+                } else if (listedVersion != 0 && steps.getFirst().action().reads()) {
+                    // Once a run has read a key, each of its writes takes a number, even a blind one.
+                    accesses.add(new KeyAccess.Draft(key, writer, listedVersion - writesLeft));
                 }
             } else if (step.action() == Action.SWAP) {
                 accesses.add(new Glimpse(key, by, new Sign.Failed(versionRead)));

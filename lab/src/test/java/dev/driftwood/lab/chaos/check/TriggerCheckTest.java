@@ -2,13 +2,16 @@ package dev.driftwood.lab.chaos.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
+import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Span;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,6 +62,21 @@ class TriggerCheckTest {
                     .asString()
                     .contains(flaw);
         }
+    }
+
+    @Test
+    void aNumberThatABlindWriteTookAfterAReadIsNoVersionToActOn() {
+        Script.Step put = HandMade.step(Script.Action.PUT, "a", KEY);
+        Request.Invoke call = HandMade.probe("a", HandMade.step(Script.Action.READ, "a", KEY), put, put);
+        Reply outcome =
+                HandMade.succeeded(call, List.of(HandMade.saw(1), HandMade.saw(0), HandMade.saw(0)), new Write(KEY, 3));
+        Invocation invocation =
+                Invocation.among(List.of(new Call(SPAN, "s0", call, outcome))).getFirst();
+
+        assertThat(ScriptReplay.of(invocation).orElseThrow().accesses)
+                .filteredOn(KeyAccess.Draft.class::isInstance)
+                .extracting("version")
+                .containsExactly(2L);
     }
 
     private static KeyAccess access(String write) {
