@@ -170,10 +170,7 @@ public final class InvocationService implements AutoCloseable {
                 key -> cluster.maps().current().shardFor(key),
                 memory);
         breaker = new ShardCircuitBreaker(
-                new MapBasedShardHealth(
-                        cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
-                Thread::startVirtualThread,
-                System::nanoTime);
+                new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
         var sends = new WaitingSends(memory, clock);
         var claims = new EarlyAttemptClaimService(transport, sends);

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A store that has no objects, and may only be asked to look them up. */
@@ -29,16 +28,11 @@ public final class LookUps {
 
     /** All other keys are in one healthy shard. */
     public static ShardCircuitBreaker breakerWithASlowShardFor(Set<KeyHash> slowKeys) {
-        return new ShardCircuitBreaker(new TwoShards(slowKeys, false), Runnable::run, System::nanoTime);
+        return new ShardCircuitBreaker(new TwoShards(slowKeys, false));
     }
 
-    /** It knows of that outage whenever it is asked, since a whole one passes between two looks at its clock. */
     public static ShardCircuitBreaker breakerWithADeadShardFor(Set<KeyHash> deadKeys) {
-        var nanos = new AtomicLong();
-        return new ShardCircuitBreaker(
-                new TwoShards(deadKeys, true),
-                Runnable::run,
-                () -> nanos.addAndGet(ShardCircuitBreaker.OUTAGE.toNanos()));
+        return new ShardCircuitBreaker(new TwoShards(deadKeys, true));
     }
 
     /** The shard of these keys is dead or slow. */
@@ -56,18 +50,23 @@ public final class LookUps {
         }
 
         @Override
-        public List<KeyHash> oneKeyOfEach() {
+        public List<KeyHash> keysInDoubt() {
             return List.of(new KeyHash(0));
         }
 
         @Override
-        public boolean looksDown(ShardId id) {
+        public boolean looksGone(ShardId id) {
             return isDead && id.equals(IMPAIRED);
         }
 
         @Override
-        public boolean answers(KeyHash key, Duration patience) {
-            return !looksDown(shardFor(key));
+        public Duration outage(ShardId shard) {
+            return looksGone(shard) ? ShardCircuitBreaker.OUTAGE : Duration.ZERO;
+        }
+
+        @Override
+        public boolean hasLeader(ShardId shard) {
+            return !looksGone(shard);
         }
     }
 

@@ -29,7 +29,7 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
     private final SendAdmission admission = new SendAdmission(
             LoneTransport.SELF,
             null,
-            new ShardCircuitBreaker(this, Runnable::run, () -> 0),
+            new ShardCircuitBreaker(this),
             null,
             new Budget("waiters", 1 << 20),
             Tracing.OFF,
@@ -79,12 +79,12 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
     }
 
     @Override
-    public List<KeyHash> oneKeyOfEach() {
+    public List<KeyHash> keysInDoubt() {
         return List.of(new KeyHash(0));
     }
 
     @Override
-    public boolean looksDown(ShardId shard) {
+    public boolean looksGone(ShardId shard) {
         return false;
     }
 
@@ -99,7 +99,12 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
     }
 
     @Override
-    public boolean answers(KeyHash key, Duration patience) {
+    public Duration outage(ShardId shard) {
+        return Duration.ZERO;
+    }
+
+    @Override
+    public boolean hasLeader(ShardId shard) {
         return true;
     }
 }

@@ -22,6 +22,7 @@ import dev.driftwood.replication.ratis.patches.RatisPatches;
 import dev.driftwood.replication.replica.CatchUpQueue;
 import dev.driftwood.replication.replica.DiscardedCopyCollector;
 import dev.driftwood.replication.replica.LeaderReclaimThrottle;
+import dev.driftwood.replication.replica.LeaderlessReplicas;
 import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.replica.LocalReplicas;
 import dev.driftwood.replication.replica.ReplicaMaintenance;
@@ -70,6 +71,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final GroupRouter router;
     private final ReplicaMaintenance upkeep;
     private final PeriodicTask collector;
+    private final PeriodicTask reporter;
     private volatile BooleanSupplier isCold = () -> false;
     private volatile Supplier<FileHoldings> fileHoldings = () -> FileHoldings.NO_FILES;
     private boolean closed;
@@ -142,6 +144,10 @@ public final class RatisGroups implements Groups, AutoCloseable {
         revivals = new RevivalService(host, replicas, MonotonicClock.SYSTEM);
         router = new GroupRouter(host, replicas);
         upkeep = new ReplicaMaintenance(host, replicas, router::stateOf);
+        reporter = new PeriodicTask(
+                "leaderless-replicas",
+                LeaderlessReplicas.INTERVAL,
+                new LeaderlessReplicas(host, replicas, MonotonicClock.SYSTEM));
         collector = new PeriodicTask(
                 "discarded-copies",
                 DiscardedCopyCollector.INTERVAL,
@@ -189,6 +195,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         onApplied(upkeep::noticeSplit);
         upkeep.start();
         collector.start();
+        reporter.start();
     }
 
     /**
@@ -347,6 +354,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     public synchronized void close() {
         if (!closed) {
             closed = true;
+            reporter.close();
             collector.close();
             upkeep.close();
             host.witnesses().close();

@@ -191,9 +191,8 @@ public final class StoreEffects {
         }
     }
 
-    /** Makes a call to the object's shard, and tells the circuit breaker if the shard does not answer. */
+    /** Makes a call to the object's shard, and says so if it fails because that shard is unavailable. */
     private <T> T watched(ObjectName name, Supplier<T> call) {
-        Runnable ifUnanswered = breaker.watchCall(name.hash());
         try {
             return call.get();
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown e) {
@@ -201,7 +200,6 @@ public final class StoreEffects {
             if (behindARow.isPresent()) {
                 throw new ShardUnavailable(behindARow.get());
             }
-            ifUnanswered.run();
             requireAvailable(name);
             throw e;
         }

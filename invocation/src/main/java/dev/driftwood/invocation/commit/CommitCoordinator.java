@@ -25,7 +25,6 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -93,15 +92,11 @@ public final class CommitCoordinator {
         if (obstacle.isPresent()) {
             return stop(attempt, obstacle.get());
         }
-        List<Runnable> ifUnanswered = changes.changes().stream()
-                .map(change -> breaker.watchCall(change.name().hash()))
-                .toList();
         try {
             return prepareAndCommit(attempt, ending, changes);
         } catch (StoreException.DiskFull full) {
             return end(attempt, RunCommit.failed(ending, "disk_full", String.valueOf(full.getMessage()), false));
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
-            ifUnanswered.forEach(Runnable::run);
             return stop(
                     attempt,
                     HomeClient.blockedAtAnotherShard(silence)

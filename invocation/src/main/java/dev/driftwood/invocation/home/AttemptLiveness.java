@@ -1,10 +1,7 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
-import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +46,6 @@ final class AttemptLiveness {
     /** If so, it has used at least the time for which this replica has heard the other holders, however long their election took. */
     Duration usedSinceRestart = Duration.ZERO;
 
-    /** Those of its round's keys whose shards have answered a probe since it was last handled. */
-    final Set<KeyHash> answeringKeys = new HashSet<>();
-
     private boolean isBeingRetried;
     private boolean hasHomeStalled;
     private long seenAt;
@@ -82,7 +76,6 @@ final class AttemptLiveness {
     void beginHandling() {
         isBeingHandled = true;
         handledAt = seenAt;
-        answeringKeys.clear();
     }
 
     /** Only a new attempt needs time to report. One whose round has just been settled has been quiet for long enough. */

@@ -53,7 +53,7 @@ final class HomeOutages {
     }
 
     /**
-     * Whether the home has lost its majority. It is probed only while its log stands still, and once at first.
+     * Whether the home has lost its majority. Its holders are watched only while its log stands still, and once at first.
      *
      * @param key of one of the invocations whose ages it records, if it has any
      */

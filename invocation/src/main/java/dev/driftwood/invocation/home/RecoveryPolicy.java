@@ -11,10 +11,8 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>When an attempt goes quiet, it finishes the attempt's round if that has taken effect, and otherwise starts another attempt.
  *   <li>It gives up when the attempts run out, or when the {@link InvocationDeadline} leaves only the time that this takes.
- *   <li>While a shard that is needed for any of this is silent, it only waits for the node's one probe of that shard.
+ *   <li>While a shard that is needed for any of this is silent, it only waits.
  * </ul>
  */
 record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
@@ -47,7 +45,8 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         if (liveness.age().plus(liveness.usedSinceRestart).compareTo(QUIET) < 0 && !invocation.isFromV37()) {
             return Optional.empty();
         }
-        List<Status> needed = probe(invocation.boundTo(), liveness.answeringKeys);
+        List<Status> needed =
+                invocation.boundTo().stream().map(node.breaker()::probe).toList();
         if (needed.contains(Status.DOWN)
                 && invocation.isBound()
                 && invocation.blocked().isEmpty()) {
@@ -59,20 +58,6 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         }
         boolean isStarved = needed.contains(Status.STARVED) || node.breaker().isStarved(home);
         return retryOrGiveUp(invocation, liveness, isStarved);
-    }
-
-    /** Each shard has to answer only once. An answer lasts for a second, so those of many shards might never coincide. */
-    private List<Status> probe(List<KeyHash> needed, Set<KeyHash> answering) {
-        List<Status> statuses = new ArrayList<>();
-        for (KeyHash key : needed) {
-            if (!answering.contains(key) || node.breaker().isOpen(key)) {
-                statuses.add(node.breaker().probe(key));
-                if (statuses.getLast() == Status.ANSWERING) {
-                    answering.add(key);
-                }
-            }
-        }
-        return statuses;
     }
 
     private Optional<Task> retryOrGiveUp(UnfinishedInvocation invocation, AttemptLiveness liveness, boolean isStarved) {

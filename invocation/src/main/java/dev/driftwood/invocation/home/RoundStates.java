@@ -35,11 +35,9 @@ public record RoundStates(HomeClient homes, ShardCircuitBreaker breaker) impleme
         if (!breaker.mayAnswer(decider)) {
             throw new StoreException.Unavailable(why, null);
         }
-        Runnable ifUnanswered = breaker.watchCall(decider);
         try {
             return question.ask();
         } catch (HomeUnreachable | StoreException.Unavailable e) {
-            ifUnanswered.run();
             throw new StoreException.Unavailable(why, e);
         }
     }

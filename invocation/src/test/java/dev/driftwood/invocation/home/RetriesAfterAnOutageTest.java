@@ -21,16 +21,13 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 /** Invocations that stopped at a shard which now answers again.  */
 class RetriesAfterAnOutageTest extends ReviewedHome {
-    private final Queue<Runnable> probes = new ArrayDeque<>();
-    private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards(), probes::add, () -> now);
+    private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards());
     private InvocationRecovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
     private boolean isOtherShardDown;
     private boolean isFull;
@@ -163,9 +160,6 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     private void reviewFor(Duration time) throws NotApplied {
         for (long end = now + time.toNanos(); now < end; now += REVIEW_INTERVAL.toNanos()) {
             breaker.tick();
-            while (!probes.isEmpty()) {
-                probes.remove().run();
-            }
             recovery.review(this);
         }
     }
@@ -178,18 +172,23 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
         }
 
         @Override
-        public List<KeyHash> oneKeyOfEach() {
+        public List<KeyHash> keysInDoubt() {
             return List.of(new KeyHash(0), new KeyHash(1));
         }
 
         @Override
-        public boolean looksDown(ShardId shard) {
+        public boolean looksGone(ShardId shard) {
             return isOtherShardDown && !shard.equals(HOME);
         }
 
         @Override
-        public boolean answers(KeyHash key, Duration patience) {
-            return !looksDown(shardFor(key));
+        public Duration outage(ShardId shard) {
+            return looksGone(shard) ? Duration.ofNanos(now) : Duration.ZERO;
+        }
+
+        @Override
+        public boolean hasLeader(ShardId shard) {
+            return !looksGone(shard);
         }
     }
 }

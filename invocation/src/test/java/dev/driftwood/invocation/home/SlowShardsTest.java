@@ -28,7 +28,9 @@ import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     private static final ShardId CHILD = new ShardId(3);
     private static final Instant STARTED_AT = Instant.ofEpochSecond(1000);
 
+    private final Map<ShardId, Long> leaderlessSince = new HashMap<>();
     private boolean isSilent;
     private boolean isStarting;
     private boolean isElecting;
@@ -47,7 +50,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     private Instant sentAt = STARTED_AT;
     private boolean isStarved;
     private Duration stepOfAnEnding = Duration.ZERO;
-    private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
+    private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this);
     private final Commits store = (Commits) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {Commits.class}, (_, _, arguments) -> {
                 now += stepOfAnEnding.toNanos();
@@ -429,6 +432,10 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     private void reviewUntil(Duration time) throws NotApplied {
         for (; now < time.toNanos(); now += REVIEW_INTERVAL.toNanos()) {
+            for (ShardId shard : List.of(HOME, WRITTEN)) {
+                leaderlessSince.putIfAbsent(shard, now);
+                leaderlessSince.keySet().removeIf(this::hasLeader);
+            }
             breaker.tick();
             if (isStarting) {
                 recovery.reviewWhileStarting(this);
@@ -444,12 +451,12 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Override
-    public List<KeyHash> oneKeyOfEach() {
+    public List<KeyHash> keysInDoubt() {
         return List.of(KeyHash.of("test/written"));
     }
 
     @Override
-    public boolean looksDown(ShardId shard) {
+    public boolean looksGone(ShardId shard) {
         return areHoldersGone || shard.equals(CHILD);
     }
 
@@ -474,8 +481,13 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Override
-    public boolean answers(KeyHash key, Duration patience) {
-        return shardFor(key).equals(HOME) ? !isElecting : !isSilent;
+    public Duration outage(ShardId shard) {
+        return Duration.ofNanos(now - leaderlessSince.getOrDefault(shard, now));
+    }
+
+    @Override
+    public boolean hasLeader(ShardId shard) {
+        return shard.equals(HOME) ? !isElecting : !isSilent;
     }
 
     @Override

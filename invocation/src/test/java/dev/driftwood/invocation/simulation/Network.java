@@ -32,6 +32,7 @@ final class Network {
     private final Timeline time;
     private final Random random;
     private final Map<ShardId, Long> downUntil = new HashMap<>();
+    private final Map<ShardId, Long> downSince = new HashMap<>();
     private final Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
     private final NavigableMap<Long, ShardId> byFirstHash = new TreeMap<>();
     private final Map<ShardId, Split> splitsByChild = new HashMap<>();
@@ -178,16 +179,21 @@ final class Network {
         return result;
     }
 
-    boolean answers(GroupRecipient shard, Duration patience) {
-        try {
-            reach(shard, Deadline.after(time, patience));
-            return true;
-        } catch (NotApplied _) {
-            return false;
+    /** Every node asks about every shard at each tick, so no end of an outage is missed. */
+    boolean hasLeader(ShardId shard) {
+        if (isUp(shard)) {
+            downSince.remove(shard);
+        } else {
+            downSince.putIfAbsent(shard, time.nanos());
         }
+        return !downSince.containsKey(shard);
     }
 
-    /** How many calls have been made to shards, probes included. */
+    Duration outageOf(ShardId shard) {
+        return Duration.ofNanos(time.nanos() - downSince.getOrDefault(shard, time.nanos()));
+    }
+
+    /** How many calls have been made to shards. */
     long calls() {
         return calls;
     }

@@ -121,7 +121,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 () -> true,
                 new HotObjects(new ObjectHeat(world.time::nanos)),
                 meters);
-        breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::nanos);
+        breaker = new ShardCircuitBreaker(new Shards());
         blockedSends = new UnavailableShardRefusals(breaker);
         homes = new HomeClient(
                 world.homes.from(life),
@@ -513,14 +513,14 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         }
 
         @Override
-        public List<KeyHash> oneKeyOfEach() {
+        public List<KeyHash> keysInDoubt() {
             return world.network.shards().stream()
                     .map(shard -> new KeyHash(world.network.rangeOf(shard).first()))
                     .toList();
         }
 
         @Override
-        public boolean looksDown(ShardId shard) {
+        public boolean looksGone(ShardId shard) {
             return world.looksDown(shard);
         }
 
@@ -535,8 +535,13 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         }
 
         @Override
-        public boolean answers(KeyHash key, Duration patience) {
-            return world.sabotage == Sabotage.IGNORE_DEAD_SHARDS || world.network.answers(key, patience);
+        public Duration outage(ShardId shard) {
+            return hasLeader(shard) ? Duration.ZERO : world.network.outageOf(shard);
+        }
+
+        @Override
+        public boolean hasLeader(ShardId shard) {
+            return world.sabotage == Sabotage.IGNORE_DEAD_SHARDS || world.network.hasLeader(shard);
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.wire.Condition;
 import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The end of a connection that dialled, and makes calls.
  *
- * <p>While the peer owes it anything, it watches for silence: first it pings, then it suspects the peer, and at last it
+ * <p>While the peer owes it anything, it watches for silence: first it pings, and at last it
  * closes, so that the next call dials afresh rather than wait for TCP's backed-off retransmissions. Silence is counted
  * in ticks, not by the clock, so that this process's own pause is not held against the peer. An idle connection has no
  * timer and no traffic. The ticks also end calls at their deadlines, so a caller needs no timer of its own.
@@ -36,20 +37,18 @@ final class ClientConnection extends PeerConnection {
     private static final long IMMINENT_NANOS = 2 * ReplyTimeoutTimer.TICK.toNanos();
 
     private static final int TICKS_TO_PING = 2;
-    private static final int TICKS_TO_DOUBT_OWN_LINK = 3;
-    private static final int TICKS_TO_SUSPECT = 6;
+    private static final int TICKS_TO_STALL = 6;
     private static final int TICKS_TO_CLOSE = 20;
 
     private final NodeId node;
     private final Peer peer;
     private final ReplyTimeoutTimer ticker;
     private final SchedulingDelayMonitor schedulingDelayMonitor;
-    private final LinkFlapDetector flaps;
+    private final PeerTable table;
     private final AtomicLong lastCall = new AtomicLong();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile boolean owesAnswer;
-    private volatile long owedSince;
     private volatile boolean hasHungUp;
     private int silentTicks;
 
@@ -94,13 +93,13 @@ final class ClientConnection extends PeerConnection {
             Peer peer,
             ReplyTimeoutTimer ticker,
             SchedulingDelayMonitor schedulingDelayMonitor,
-            LinkFlapDetector flaps) {
+            PeerTable table) {
         super(channel);
         this.node = node;
         this.peer = peer;
         this.ticker = ticker;
         this.schedulingDelayMonitor = schedulingDelayMonitor;
-        this.flaps = flaps;
+        this.table = table;
         // Once this end has closed, or its process has died, the kernel would retransmit its requests for minutes.
         trySet(ChannelOption.SO_LINGER, 0);
     }
@@ -200,12 +199,11 @@ final class ClientConnection extends PeerConnection {
         close();
     }
 
-    /** Asks for a sign of life, unless one is awaited already. */
-    void probe() {
-        if (!owesAnswer) {
-            expectAnswer();
-            signal(FrameDecoder.PING, 0);
-        }
+    /** Asks for a sign of life, and for the peer's report. */
+    void ping() {
+        markAs(TrafficClass.CONTROL);
+        expectAnswer();
+        signal(FrameDecoder.PING, 0);
     }
 
     private <R extends MessageLite> RpcPayload<R> outcome(Rpc<?, R> rpc, Call call, boolean isInTime)
@@ -219,8 +217,7 @@ final class ClientConnection extends PeerConnection {
         if (call.head.getWaitedNanos() != ServerConnection.NO_WAIT_FOR_A_THREAD) {
             schedulingDelayMonitor.waitedAtPeer(call.head.getWaitedNanos());
         }
-        schedulingDelayMonitor.heardOfPeer(call.head.getLagNanos(), call.head.getSwamped());
-        peer.said(call.head, call.repliedAt);
+        schedulingDelayMonitor.heardOfPeer(call.head.getLagNanos(), call.head.getCondition() != Condition.WELL);
         return switch (call.head.getStatus()) {
             case ANSWERED -> {
                 try {
@@ -241,6 +238,7 @@ final class ClientConnection extends PeerConnection {
 
     @Override
     void onHead(long id, Head head) {
+        table.reported(node, head);
         Call call = calls.get(id);
         if (call != null && call.reply == null) {
             call.head = head;
@@ -272,23 +270,23 @@ final class ClientConnection extends PeerConnection {
     void onSignOfLife() {
         silentTicks = 0;
         owesAnswer = false;
-        peer.heard();
-        flaps.heardFromAnyPeer();
+        table.heard(node);
     }
+
+    @Override
+    void onPing() {}
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (!hasHungUp) {
-            peer.suspect();
+            peer.noteFailure();
         }
         calls.values().forEach(call -> call.ended.complete(true));
     }
 
     private void expectAnswer() {
-        if (!owesAnswer) {
-            owedSince = System.nanoTime();
-            owesAnswer = true;
-        }
+        owesAnswer = true;
+        table.expectAnswer(node);
         if (watching.compareAndSet(false, true)) {
             ticker.watch(this);
         }
@@ -301,7 +299,7 @@ final class ClientConnection extends PeerConnection {
             return;
         }
         boolean isBackedUp =
-                silentTicks < TICKS_TO_SUSPECT && calls.values().stream().anyMatch(Call::isArriving);
+                silentTicks < TICKS_TO_STALL && calls.values().stream().anyMatch(Call::isArriving);
         for (Call call : calls.values()) {
             if (call.patience.hasPassed() && !isBackedUp) {
                 call.expire();
@@ -312,10 +310,6 @@ final class ClientConnection extends PeerConnection {
         silentTicks++;
         if (silentTicks == TICKS_TO_PING) {
             signal(FrameDecoder.PING, 0);
-        } else if (silentTicks == TICKS_TO_DOUBT_OWN_LINK && !peer.isSuspect()) {
-            flaps.foundSilent(node, owedSince);
-        } else if (silentTicks == TICKS_TO_SUSPECT) {
-            peer.suspect();
         } else if (silentTicks == TICKS_TO_CLOSE) {
             close();
         }

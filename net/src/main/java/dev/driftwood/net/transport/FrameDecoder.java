@@ -28,7 +28,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     /** The sender gave up halfway through the body. */
     static final byte ABANDON = 4;
 
+    /** A heartbeat. It is answered by an empty reply to call 0. */
     static final byte PING = 5;
+
+    /** A large request is still arriving. */
     static final byte PONG = 6;
 
     static final int HEADER_BYTES = Integer.BYTES + Byte.BYTES + Long.BYTES;

@@ -47,6 +47,8 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
 
     abstract void onAbandon(long call);
 
+    abstract void onPing();
+
     /** Follows every frame, of whatever kind. */
     abstract void onSignOfLife();
 
@@ -164,7 +166,7 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
             }
             case FrameDecoder.BODY -> onBody(call, frame);
             case FrameDecoder.ABANDON -> onAbandon(call);
-            case FrameDecoder.PING -> signal(FrameDecoder.PONG, call);
+            case FrameDecoder.PING -> onPing();
             case FrameDecoder.PONG -> {}
             default -> throw new IOException("a frame of unknown kind " + kind);
         }

@@ -4,7 +4,12 @@ import com.google.protobuf.MessageLite;
 import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.wire.Condition;
+import dev.driftwood.net.transport.wire.Head;
+import dev.driftwood.net.transport.wire.ReplicaReport;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +26,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The handlers that this node offers, the threads that they run on, and the budgets that bound both. */
@@ -42,7 +49,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
             System::nanoTime,
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
             CpuStarvationDetector::spinInBackground);
-    private final LinkFlapDetector flaps = new LinkFlapDetector(System::nanoTime);
     private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
@@ -50,6 +56,8 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
     private volatile BiPredicate<Handshake.Party, Rpc<?, ?>> isRefused = (_, _) -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
+    private volatile BooleanSupplier wasCutOff = () -> false;
+    private volatile Optional<ReplicaReport> replicas = Optional.empty();
 
     RpcHandlerRegistry(long inboundBytes, MeterRegistry metrics) {
         this.metrics = metrics;
@@ -142,16 +150,41 @@ final class RpcHandlerRegistry implements AutoCloseable {
         return diskLoad.get();
     }
 
-    Optional<Duration> backlog() {
-        return backlog.get();
-    }
-
     SlowDiskDetector ownDisk() {
         return ownDisk;
     }
 
-    LinkFlapDetector flaps() {
-        return flaps;
+    /** Replies say whether this node has been cut off, as that table has it. */
+    PeerTable newPeerTable(Consumer<NodeId> sendHeartbeat) {
+        var table = new PeerTable(MonotonicClock.SYSTEM, sendHeartbeat);
+        wasCutOff = table::wasCutOff;
+        return table;
+    }
+
+    private Condition condition() {
+        if (lag.isStarved()) {
+            return Condition.STARVED;
+        }
+        return lag.isSwamped() || wasCutOff.getAsBoolean() ? Condition.AVOID : Condition.WELL;
+    }
+
+    void mention(ReplicaReport report) {
+        replicas = Optional.of(report);
+    }
+
+    /** What this node says of itself in every reply. */
+    Head.Builder report() {
+        DiskLoad disk = diskLoad();
+        Head.Builder head = Head.newBuilder()
+                .setDiskBacklogMicros(disk.backlog().toNanos() / 1000)
+                .setDiskNanosPerByte((float) disk.nanosPerByte())
+                .setCondition(condition())
+                .setSlowSyncMillis(
+                        ownDisk.isSlow() ? Math.clamp(ownDisk.syncTime().toMillis(), 1, Integer.MAX_VALUE) : 0)
+                .setLagNanos(lag.ownNanos());
+        backlog.get().ifPresent(length -> head.setBacklogMicros(length.toNanos() / 1000));
+        replicas.ifPresent(head::setReplicas);
+        return head;
     }
 
     SchedulingDelayMonitor lag() {

@@ -4,7 +4,6 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.transport.wire.Head;
 import dev.driftwood.net.transport.wire.Status;
 import io.netty.buffer.ByteBuf;
@@ -87,6 +86,13 @@ final class ServerConnection extends PeerConnection {
     void onSignOfLife() {}
 
     @Override
+    void onPing() {
+        if (channel.isWritable()) {
+            signal(0, head(NO_WAIT_FOR_A_THREAD).build());
+        }
+    }
+
+    @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
             close();
@@ -115,7 +121,7 @@ final class ServerConnection extends PeerConnection {
         var _ = request.service().answerOnLoop(request.body(), request.caller()).whenComplete((reply, failure) -> {
             if (failure == null
                     && !services.isCharged(request.service().rpc(), reply)
-                    && (call < 0 || trySend(call, withLag(Head.newBuilder(), NO_WAIT_FOR_A_THREAD), reply))) {
+                    && (call < 0 || trySend(call, head(NO_WAIT_FOR_A_THREAD), reply))) {
                 request.room().close();
                 return;
             }
@@ -144,13 +150,12 @@ final class ServerConnection extends PeerConnection {
             RpcPayload<? extends MessageLite> reply = answer.get();
             try (var _ = services.admitReply(request.service().rpc(), reply.message())
                     .orElse(null)) {
-                sendIfWanted(call, withLag(Head.newBuilder(), waitedNanos), reply, deadline);
+                sendIfWanted(call, head(waitedNanos), reply, deadline);
             } finally {
                 reply.whenSent().run();
             }
         } catch (CallFailed failure) {
-            sendIfWanted(
-                    call, withLag(headOf(failure), waitedNanos), RpcPayload.of(Empty.getDefaultInstance()), deadline);
+            sendIfWanted(call, headOf(failure, waitedNanos), RpcPayload.of(Empty.getDefaultInstance()), deadline);
         }
     }
 
@@ -159,35 +164,23 @@ final class ServerConnection extends PeerConnection {
         var _ = call < 0 || send(call, head, reply, deadline);
     }
 
-    private Head.Builder withLag(Head.Builder head, long waitedNanos) {
-        services.backlog().ifPresent(length -> head.setBacklogMicros(length.toNanos() / 1000));
-        DiskLoad disk = services.diskLoad();
-        return head.setWaitedNanos(waitedNanos)
-                .setDiskBacklogMicros(disk.backlog().toNanos() / 1000)
-                .setDiskNanosPerByte((float) disk.nanosPerByte())
-                .setSwamped(services.lag().isSwamped())
-                .setStarved(services.lag().isStarved())
-                .setFlapping(services.flaps().isHeldDown())
-                .setSlowSyncMillis(
-                        services.ownDisk().isSlow()
-                                ? Math.clamp(services.ownDisk().syncTime().toMillis(), 1, Integer.MAX_VALUE)
-                                : 0)
-                .setLagNanos(services.lag().ownNanos());
+    private Head.Builder head(long waitedNanos) {
+        return services.report().setWaitedNanos(waitedNanos);
     }
 
     /** The event loop may not wait for room. A caller that is not reading goes without, and times out. */
     private void refuseAtOnce(long call, CallFailed.Refused refusal) {
         if (call >= 0 && channel.isWritable()) {
-            signal(call, withLag(headOf(refusal), 0).build());
+            signal(call, headOf(refusal, 0).build());
         }
     }
 
-    private static Head.Builder headOf(CallFailed failure) {
+    private Head.Builder headOf(CallFailed failure, long waitedNanos) {
         Status status = failure instanceof CallFailed.Refused refusal
                 ? (refusal.isBusy() ? Status.BUSY : Status.REFUSED)
                 : Status.CRASHED;
         String reason = String.valueOf(failure.getMessage());
-        return Head.newBuilder()
+        return head(waitedNanos)
                 .setStatus(status)
                 .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
     }

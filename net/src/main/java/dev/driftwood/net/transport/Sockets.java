@@ -54,6 +54,7 @@ final class Sockets implements AutoCloseable {
     private final ClusterSecret secret;
     private final Optional<Tls> tls;
     private final RpcHandlerRegistry services;
+    private final PeerTable table;
     private final Consumer<Party> onIntroduction;
     private final Counter rejections;
     private final EventLoopGroup loops;
@@ -69,12 +70,14 @@ final class Sockets implements AutoCloseable {
             NodeId node,
             Transport.Settings settings,
             RpcHandlerRegistry services,
+            PeerTable table,
             Consumer<Party> onIntroduction,
             MeterRegistry metrics)
             throws IOException {
         this.secret = settings.secret();
         this.tls = settings.tls();
         this.services = services;
+        this.table = table;
         this.onIntroduction = onIntroduction;
         this.rejections = Counter.builder("driftwood.transport.rejections")
                 .description("Connections to the peer port that did not prove that they hold the secret")
@@ -91,6 +94,10 @@ final class Sockets implements AutoCloseable {
         listener.config().setAutoRead(true);
     }
 
+    PeerTable table() {
+        return table;
+    }
+
     Party self() {
         return self;
     }
@@ -99,7 +106,7 @@ final class Sockets implements AutoCloseable {
     CompletableFuture<ClientConnection> dial(Peer.Route route, Peer peer) {
         var result = new CompletableFuture<ClientConnection>();
         var _ = result.exceptionally(_ -> {
-            peer.suspect();
+            peer.noteFailure();
             return null;
         });
         // Looking a host's name up blocks, so it stays off the event loops.
@@ -188,7 +195,7 @@ final class Sockets implements AutoCloseable {
                         tickers.computeIfAbsent(
                                 channel.eventLoop(), loop -> new ReplyTimeoutTimer(loop, services.lag())),
                         services.lag(),
-                        services.flaps());
+                        table);
                 channel.pipeline().addLast(connection);
                 peer.answeredAs(other.node());
                 result.complete(connection);

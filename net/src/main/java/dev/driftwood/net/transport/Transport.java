@@ -8,6 +8,8 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.tls.Tls;
 import dev.driftwood.net.transport.Peer.Route;
+import dev.driftwood.net.transport.wire.Condition;
+import dev.driftwood.net.transport.wire.ReplicaReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -65,6 +67,7 @@ public final class Transport implements AutoCloseable {
     private final Directory directory;
     private final RpcHandlerRegistry services;
     private final Sockets sockets;
+    private final PeerTable table;
     private final Map<Route, Peer> peers = new ConcurrentHashMap<>();
 
     /** Where a node that dialled this one said that it listens. That stands until the directory has news of it. */
@@ -83,7 +86,9 @@ public final class Transport implements AutoCloseable {
     public Transport(NodeId self, Settings settings, Directory directory, MeterRegistry metrics) throws IOException {
         this.directory = directory;
         this.services = new RpcHandlerRegistry(settings.inboundBytes(), metrics);
-        this.sockets = new Sockets(self, settings, services, this::meet, metrics);
+        this.table = services.newPeerTable(this::sendHeartbeat);
+        this.sockets = new Sockets(self, settings, services, table, this::meet, metrics);
+        sockets.every(PeerTable.TICK, table::tick);
         sockets.every(SWEEP_INTERVAL, this::sweep);
         Gauge.builder(
                         "driftwood.transport.connections",
@@ -211,28 +216,48 @@ public final class Transport implements AutoCloseable {
                 : listed;
     }
 
-    /** Whether the node's last connection broke, failed to open or went silent, and nothing has come from it since. */
-    public boolean isUnresponsive(NodeId node) {
-        return routeTo(node).map(peers::get).map(Peer::isSuspect).orElse(false);
+    /** See {@link PeerTable#of}. */
+    public PeerState stateOf(NodeId node) {
+        return node.equals(self()) ? PeerState.ofSelf(services.report().build()) : table.of(node);
     }
 
-    /** Whether this node's own link {@linkplain LinkFlapDetector has lately been down}. */
+    /** See {@link PeerTable#watch}. */
+    public PeerState watch(NodeId node) {
+        return node.equals(self()) ? stateOf(node) : table.watch(node);
+    }
+
+    public List<NodeId> peersInTrouble() {
+        return table.inTrouble();
+    }
+
+    /** See {@link PeerState#isLate}. */
+    public boolean isLate(NodeId node) {
+        return !node.equals(self()) && table.of(node).isLate();
+    }
+
+    /** Has every reply and heartbeat carry this report, until the next. */
+    public void mention(ReplicaReport report) {
+        services.mention(report);
+    }
+
+    /** Whether the node's last connection broke, failed to open or went silent, and nothing has come from it since. */
+    public boolean isUnresponsive(NodeId node) {
+        return table.of(node).isUnresponsive();
+    }
+
+    /** Whether this node's own link has lately been down. */
     public boolean isFlapping() {
-        return services.flaps().isHeldDown();
+        return table.wasCutOff();
     }
 
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isSwamped swamped}, by its own last word. So is a peer whose link flaps. */
     public boolean isSwamped(NodeId node) {
-        return node.equals(self())
-                ? lag().isSwamped()
-                : routeTo(node).map(peers::get).map(Peer::isSwamped).orElse(false);
+        return node.equals(self()) ? lag().isSwamped() : table.of(node).condition() != Condition.WELL;
     }
 
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isStarved starved}, by its own last word. */
     public boolean isStarved(NodeId node) {
-        return node.equals(self())
-                ? lag().isStarved()
-                : routeTo(node).map(peers::get).map(Peer::isStarved).orElse(false);
+        return node.equals(self()) ? lag().isStarved() : table.of(node).condition() == Condition.STARVED;
     }
 
     /** How long the node's syncs take, if its disk is slow by its very last word. Otherwise zero. */
@@ -240,19 +265,7 @@ public final class Transport implements AutoCloseable {
         if (node.equals(self())) {
             return ownDisk().isSlow() ? ownDisk().syncTime() : Duration.ZERO;
         }
-        return lastToSpeakFor(node).map(Peer::slowSyncTime).orElse(Duration.ZERO);
-    }
-
-    /** A follower seldom calls its leader by name, but may well call its address, as it does a witness's. */
-    private Optional<Peer> lastToSpeakFor(NodeId node) {
-        return routeTo(node).map(route -> {
-            Peer byName = peers.get(route);
-            Peer byAddress = peers.get(new Route(route.address(), null));
-            boolean isLater = byAddress != null
-                    && byAddress.lastAnswerer().equals(Optional.of(node))
-                    && (byName == null || byAddress.hasRepliedSince(byName));
-            return isLater ? byAddress : byName;
-        });
+        return Duration.ofMillis(table.of(node).report().getSlowSyncMillis());
     }
 
     public SlowDiskDetector ownDisk() {
@@ -261,10 +274,7 @@ public final class Transport implements AutoCloseable {
 
     /** Whether the node's disk is {@linkplain SlowDiskDetector slow to sync}, or has been in the last few seconds. */
     public boolean hasSlowDisk(NodeId node) {
-        return node.equals(self())
-                ? ownDisk().hasBeenSlow()
-                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false)
-                        || slowSyncTime(node).isPositive();
+        return node.equals(self()) ? ownDisk().hasBeenSlow() : table.of(node).hasHadSlowDisk();
     }
 
     /**
@@ -284,7 +294,7 @@ public final class Transport implements AutoCloseable {
 
     /** What the node's last reply mentioned. */
     public Optional<PeerCpuBacklog> backlogOf(NodeId node) {
-        return routeTo(node).map(peers::get).flatMap(Peer::backlog);
+        return table.backlogOf(node);
     }
 
     /** Has every reply carry the load of this node's disk. The source must not block. */
@@ -294,9 +304,7 @@ public final class Transport implements AutoCloseable {
 
     /** By the node's last reply, and the time that has passed since. */
     public DiskLoad diskLoadOf(NodeId node) {
-        return node.equals(self())
-                ? services.diskLoad()
-                : routeTo(node).map(peers::get).map(Peer::diskLoad).orElse(DiskLoad.IDLE);
+        return node.equals(self()) ? services.diskLoad() : table.diskLoadOf(node);
     }
 
     /** Whether the machine answers that nothing listens there, which unlike silence shows that no process runs. */
@@ -362,6 +370,10 @@ public final class Transport implements AutoCloseable {
         return routeTo(node).orElseThrow(() -> new CallFailed.NotSent("no address is known for " + node));
     }
 
+    private void sendHeartbeat(NodeId node) {
+        routeTo(node).ifPresent(route -> peerAt(route, TrafficClass.CONTROL).sendHeartbeat());
+    }
+
     private Peer peerAt(Route route, TrafficClass lane) {
         return peers.compute(route, (_, known) -> (known == null ? new Peer(route, sockets) : known).touch(lane));
     }
@@ -378,7 +390,7 @@ public final class Transport implements AutoCloseable {
     private Route routeTo(Address listed) {
         var direct = new Route(listed, null);
         Peer peer = peers.get(direct);
-        return peer != null && peer.isSuspect() ? routeToMemberAt(listed) : direct;
+        return peer != null && peer.hasFailed() ? routeToMemberAt(listed) : direct;
     }
 
     private Route routeToMemberAt(Address listed) {

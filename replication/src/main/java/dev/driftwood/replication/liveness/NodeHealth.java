@@ -5,7 +5,7 @@ package dev.driftwood.replication.liveness;
  * nobody else will do, ask the node anyway.
  *
  * @param isSuspect it has fallen silent, or has been declared lost
- * @param isSwamped it is far behind its peers, or its link flaps. A starved node is swamped too
+ * @param isSwamped it has missed a heartbeat, is far behind its peers, or its link flaps. A starved node is swamped too
  * @param isStarved it gets so little CPU that it does only consensus
  * @param hasSlowDisk its syncs are slow, so its replicas are behind
  */

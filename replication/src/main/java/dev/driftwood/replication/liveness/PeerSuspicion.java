@@ -1,20 +1,24 @@
 package dev.driftwood.replication.liveness;
 
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.PeerState;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * This node's own opinion of whom not to ask first. It comes from the calls that the node makes anyway, so it costs
- * nothing at rest: a killed peer is suspect as soon as its socket closes, and a paused or cut-off one after a second and
- * a half of silence. A suspect is probed for as long as anyone asks about it. Thread-safe, and never blocks.
+ * What the table of peers means for nodes and for groups. A killed peer is suspect as soon as its socket closes. A paused or
+ * cut-off one is avoided after half a second of silence, and suspect after a second and a half. Thread-safe, and never blocks.
  */
 public final class PeerSuspicion {
     private static final int SHARDS_SAMPLED = 32;
@@ -32,7 +36,8 @@ public final class PeerSuspicion {
 
     /** Ask this what a node should be given. The single signals below are for what only one of them causes. */
     public NodeHealth healthOf(NodeId node) {
-        return new NodeHealth(isSuspect(node), isSwamped(node), isStarved(node), hasSlowDisk(node));
+        return new NodeHealth(
+                isSuspect(node), isSwamped(node) || transport.isLate(node), isStarved(node), hasSlowDisk(node));
     }
 
     /** A hint, which can be wrong both ways. When nobody else will do, call a suspect anyway. */
@@ -44,6 +49,48 @@ public final class PeerSuspicion {
     /** Whether the voters that are not suspects are no majority. */
     public boolean lacksMajority(Collection<NodeId> voters) {
         return 2 * voters.stream().filter(this::isSuspect).count() >= voters.size();
+    }
+
+    /** Whether one of the group's holders has just said that it has a leader. Asking has them say so again. */
+    public boolean hasLeader(GroupId group) {
+        boolean hasLeader = false;
+        for (NodeId holder : maps.current().holders(group)) {
+            hasLeader |= transport.watch(holder).hasLeader(group.value());
+        }
+        return hasLeader;
+    }
+
+    /**
+     * For how long every holder of the group has been silent or without a leader. Most are not enough, since this node may be cut
+     * off from all but one of a group that works. It costs no message while most of them are well.
+     */
+    public Duration outageOf(GroupId group) {
+        List<NodeId> holders = maps.current().holders(group);
+        int inDoubt = 0;
+        for (NodeId holder : holders) {
+            inDoubt += isSuspect(holder)
+                            || absence(transport.stateOf(holder), group).isPresent()
+                    ? 1
+                    : 0;
+        }
+        if (inDoubt == 0 || 2 * inDoubt < holders.size()) {
+            return Duration.ZERO;
+        }
+        return Collections.min(holders.stream()
+                .map(holder -> absence(transport.watch(holder), group).orElse(Duration.ZERO))
+                .toList());
+    }
+
+    private static Optional<Duration> absence(PeerState holder, GroupId group) {
+        return holder.isUnresponsive() ? Optional.of(holder.silence()) : holder.timeWithoutLeader(group.value());
+    }
+
+    /** The groups of this node, and of the peers that are in trouble. No other can be known to be unavailable. */
+    public Stream<GroupId> groupsInDoubt() {
+        return Stream.concat(Stream.of(transport.self()), transport.peersInTrouble().stream())
+                .flatMap(node -> maps.current().groupsOn(node).stream())
+                .map(GroupPlacement::id)
+                .distinct();
     }
 
     /** Whether the node is alive, but so far behind that work should go elsewhere if it can. */

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
     static final Rpc<Request, Reply> PROPOSE =
             Rpc.of("group.propose", TrafficClass.CONTROL, Request.parser(), Reply.parser());
-    static final Rpc<Request, Reply> QUERY = Rpc.of(
+    public static final Rpc<Request, Reply> QUERY = Rpc.of(
                     "group.query", TrafficClass.CONTROL, Request.parser(), Reply.parser())
             .asQuery();
 

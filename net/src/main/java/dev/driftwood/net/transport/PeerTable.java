@@ -1,0 +1,283 @@
+package dev.driftwood.net.transport;
+
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.wire.Condition;
+import dev.driftwood.net.transport.wire.Head;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How each peer is: for how long it has been silent, and what it last said of itself. Every other opinion of a peer or of a
+ * shard is derived from this table. Thread-safe, and never blocks.
+ *
+ * <p>Every frame from a peer is a sign of life, and every reply carries its report. A <em>heartbeat</em> is sent only when those
+ * do not suffice: to a peer that owes an answer and has sent nothing, to one that is in trouble, and to one that is {@linkplain
+ * #watch watched}. So the messages grow with the peers that are slow or away, and not with the cluster. Heartbeats are sent and
+ * answered on the event loops, and wait for no thread, budget or disk, so a peer whose replies are slow is not silent.
+ *
+ * <p>Time is counted in ticks, so that this process's own pause is not held against its peers. Only connections that this node
+ * dialled count, so a peer that can be heard but not reached is silent too.
+ */
+final class PeerTable {
+    static final Duration TICK = Duration.ofMillis(100);
+
+    /** From then on, work that has a choice goes elsewhere. */
+    static final Duration LATE = Duration.ofMillis(500);
+
+    /** From then on, no majority counts on the peer. */
+    static final Duration UNRESPONSIVE = Duration.ofMillis(1500);
+
+    /** A link that flaps is trusted again at its first word, so a node that has been cut off asks to be avoided for this long. */
+    static final Duration HOLD_DOWN = Duration.ofSeconds(15);
+
+    private static final long FIRST_HEARTBEAT = ticks(Duration.ofMillis(200));
+    private static final long HEARTBEAT_INTERVAL = ticks(LATE);
+    private static final long CUT_OFF = ticks(Duration.ofMillis(700));
+
+    /** A starved peer can be silent for seconds, and a disk that has been relieved looks quick for that very reason. */
+    private static final long REPORT_LIFE = ticks(Duration.ofSeconds(8));
+
+    private static final long HEARTBEATS_AFTER_USE = ticks(Duration.ofSeconds(30));
+    private static final long ROW_LIFE = ticks(Duration.ofMinutes(1));
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final Logger log = LoggerFactory.getLogger(PeerTable.class);
+
+    private final MonotonicClock clock;
+    private final Consumer<NodeId> sendHeartbeat;
+    private final Map<NodeId, Row> rows = new ConcurrentHashMap<>();
+    private volatile long now;
+    private volatile long anyHeardAt;
+    private volatile long cutOffAt = NEVER;
+
+    /** @param sendHeartbeat must not block */
+    PeerTable(MonotonicClock clock, Consumer<NodeId> sendHeartbeat) {
+        this.clock = clock;
+        this.sendHeartbeat = sendHeartbeat;
+    }
+
+    /** A peer that this node has not called lately is taken to be well. Asking costs no message. */
+    PeerState of(NodeId peer) {
+        Row row = rows.get(peer);
+        return row == null ? PeerState.UNKNOWN : row.state();
+    }
+
+    /** The same, but it also keeps the peer's row current for the next moment. */
+    PeerState watch(NodeId peer) {
+        Row row = rowOf(peer);
+        row.watchedAt = now;
+        return row.state();
+    }
+
+    /** The peers that are unresponsive, or report any trouble. */
+    List<NodeId> inTrouble() {
+        return rows.values().stream()
+                .filter(Row::isInTrouble)
+                .map(row -> row.peer)
+                .toList();
+    }
+
+    /** Whether this node has lately been cut off: several peers fell silent together, and nobody else was heard either. */
+    boolean wasCutOff() {
+        return now - cutOffAt < ticks(HOLD_DOWN);
+    }
+
+    Optional<PeerCpuBacklog> backlogOf(NodeId peer) {
+        return lastReportOf(peer)
+                .filter(last -> last.head().hasBacklogMicros())
+                .map(last ->
+                        new PeerCpuBacklog(Duration.ofNanos(1000 * last.head().getBacklogMicros()), last.atNanos()));
+    }
+
+    DiskLoad diskLoadOf(NodeId peer) {
+        return lastReportOf(peer)
+                .map(last -> new DiskLoad(
+                                Duration.ofNanos(1000 * last.head().getDiskBacklogMicros()),
+                                last.head().getDiskNanosPerByte())
+                        .after(clock.nanos() - last.atNanos()))
+                .orElse(DiskLoad.IDLE);
+    }
+
+    private Optional<Report> lastReportOf(NodeId peer) {
+        return Optional.ofNullable(rows.get(peer)).map(row -> row.report);
+    }
+
+    /** A handshake takes a cold node long, so by itself it makes the peer late at most. */
+    void dialling(NodeId peer) {
+        rowOf(peer).owe(Debt.HANDSHAKE);
+    }
+
+    void expectAnswer(NodeId peer) {
+        rowOf(peer).owe(Debt.ANSWER);
+    }
+
+    void connectionFailed(NodeId peer) {
+        rowOf(peer).owe(Debt.CONNECTION);
+    }
+
+    void heard(NodeId peer) {
+        anyHeardAt = now;
+        rowOf(peer).settle();
+    }
+
+    void reported(NodeId peer, Head head) {
+        heard(peer);
+        rowOf(peer).take(new Report(head, clock.nanos()));
+    }
+
+    /** Call it from one thread, once in each {@link #TICK}. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    void tick() {
+        now++;
+        rows.values().removeIf(row -> now - row.usedAt > ROW_LIFE);
+        int fallenSilent = 0;
+        boolean isNews = false;
+        for (Row row : rows.values()) {
+            long silence = row.silenceSince(anyHeardAt);
+            fallenSilent += silence >= CUT_OFF ? 1 : 0;
+            isNews |= silence == CUT_OFF;
+            if (row.takeHeartbeatIfDue()) {
+                sendHeartbeat.accept(row.peer);
+            }
+        }
+        if (isNews && fallenSilent > 1) {
+            if (!wasCutOff()) {
+                log.warn("This node has lost touch with its peers, so it leads nothing until its link has been steady");
+            }
+            cutOffAt = now;
+        }
+    }
+
+    private Row rowOf(NodeId peer) {
+        Row row = rows.get(peer);
+        return row != null ? row : rows.computeIfAbsent(peer, Row::new);
+    }
+
+    private static long ticks(Duration time) {
+        return time.toNanos() / TICK.toNanos();
+    }
+
+    private record Report(Head head, long atNanos) {}
+
+    /** What a peer owes, from the least grave. */
+    private enum Debt {
+        NONE,
+        HANDSHAKE,
+        ANSWER,
+        CONNECTION
+    }
+
+    private final class Row {
+        private final NodeId peer;
+        private volatile Debt debt = Debt.NONE;
+        private volatile long owedSince;
+        private volatile @Nullable Report report;
+        private volatile long reportedAt = NEVER;
+        private volatile long slowDiskAt = NEVER;
+        private volatile long watchedAt = NEVER;
+        private volatile long usedAt = now;
+        private volatile long heartbeatAt = NEVER;
+
+        Row(NodeId peer) {
+            this.peer = peer;
+        }
+
+        PeerState state() {
+            use();
+            long silence = silence();
+            boolean isUnresponsive = isUnresponsive();
+            return new PeerState(
+                    Duration.ofNanos(silence * TICK.toNanos()),
+                    isUnresponsive,
+                    head(),
+                    !isUnresponsive && now - reportedAt < ticks(UNRESPONSIVE),
+                    now - slowDiskAt < REPORT_LIFE);
+        }
+
+        void owe(Debt more) {
+            if (more.compareTo(debt) > 0) {
+                synchronized (this) {
+                    if (more.compareTo(debt) > 0) {
+                        if (debt == Debt.NONE) {
+                            owedSince = now;
+                            usedAt = heartbeatAt == now ? usedAt : now;
+                        }
+                        debt = more;
+                    }
+                }
+            }
+        }
+
+        /** A peer that returns may be another process, and has yet to say how it is. */
+        void settle() {
+            if (debt != Debt.NONE) {
+                synchronized (this) {
+                    reportedAt = isUnresponsive() ? NEVER : reportedAt;
+                    debt = Debt.NONE;
+                }
+            }
+        }
+
+        void take(Report latest) {
+            report = latest;
+            reportedAt = now;
+            if (latest.head().getSlowSyncMillis() > 0) {
+                slowDiskAt = now;
+            }
+        }
+
+        boolean isInTrouble() {
+            Head said = head();
+            return isUnresponsive()
+                    || said.getCondition() != Condition.WELL
+                    || said.getSlowSyncMillis() > 0
+                    || said.getReplicas().getLeaderlessMillisCount() > 0;
+        }
+
+        /** Zero unless it has been silent on an open connection, and only since that moment. */
+        long silenceSince(long moment) {
+            return debt == Debt.ANSWER && owedSince >= moment ? silence() : 0;
+        }
+
+        boolean takeHeartbeatIfDue() {
+            boolean isWanted = silence() >= FIRST_HEARTBEAT
+                    || debt == Debt.CONNECTION
+                    || (now - reportedAt >= HEARTBEAT_INTERVAL
+                            && (now - watchedAt <= HEARTBEAT_INTERVAL || isInTrouble()));
+            boolean isDue = isWanted
+                    && now - usedAt < HEARTBEATS_AFTER_USE
+                    && (now - heartbeatAt >= HEARTBEAT_INTERVAL || silence() == FIRST_HEARTBEAT);
+            if (isDue) {
+                heartbeatAt = now;
+            }
+            return isDue;
+        }
+
+        private void use() {
+            if (usedAt != now) {
+                usedAt = now;
+            }
+        }
+
+        private long silence() {
+            return debt == Debt.NONE ? 0 : now - owedSince;
+        }
+
+        private boolean isUnresponsive() {
+            return debt == Debt.CONNECTION || (debt == Debt.ANSWER && silence() >= ticks(UNRESPONSIVE));
+        }
+
+        private Head head() {
+            Report last = report;
+            return last == null || now - reportedAt >= REPORT_LIFE ? Head.getDefaultInstance() : last.head();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package dev.driftwood.net.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.wire.Condition;
+import dev.driftwood.net.transport.wire.Head;
+import dev.driftwood.net.transport.wire.ReplicaReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PeerTableTest {
+    private static final NodeId ONE = new NodeId("s1", 1);
+    private static final NodeId OTHER = new NodeId("s2", 2);
+    private static final NodeId THIRD = new NodeId("s3", 3);
+    private static final Head WELL =
+            Head.newBuilder().setReplicas(ReplicaReport.getDefaultInstance()).build();
+
+    /** What each peer answers to a heartbeat. The others are silent. */
+    private final Map<NodeId, Head> answers = new HashMap<>();
+
+    private final List<NodeId> heartbeats = new ArrayList<>();
+    private final PeerTable table = new PeerTable(MonotonicClock.SYSTEM, this::sendHeartbeat);
+
+    @Test
+    void aPeerWhoseRepliesAreSlowIsNeverLateWhileItAnswersHeartbeats() {
+        answers.put(ONE, WELL);
+        for (int tick = 0; tick < 300; tick++) {
+            table.expectAnswer(ONE);
+            pass(PeerTable.TICK);
+            assertThat(table.of(ONE).isLate()).isFalse();
+        }
+    }
+
+    @Test
+    void aSilentPeerIsAvoidedWithinHalfASecondAndTrustedSoonAfterItReturns() {
+        table.expectAnswer(ONE);
+        pass(Duration.ofMillis(500));
+        assertThat(table.of(ONE).isLate()).isTrue();
+        assertThat(table.of(ONE).isUnresponsive()).isFalse();
+
+        pass(Duration.ofSeconds(1));
+        assertThat(table.of(ONE).isUnresponsive()).isTrue();
+
+        answers.put(ONE, WELL);
+        pass(Duration.ofMillis(500));
+        assertThat(table.of(ONE).isLate()).isFalse();
+    }
+
+    @Test
+    void aSlowHandshakeIsNoOutage() {
+        table.dialling(ONE);
+        pass(Duration.ofSeconds(4));
+
+        assertThat(table.of(ONE).isUnresponsive()).isFalse();
+    }
+
+    @Test
+    void amongThousandsOfPeersOnlyOneInTroubleGetsHeartbeatsAndOnlyWhileItIsAskedAbout() {
+        List<NodeId> peers =
+                IntStream.range(0, 2000).mapToObj(n -> new NodeId("n" + n, n)).toList();
+        table.connectionFailed(ONE);
+        for (int second = 0; second < 100; second++) {
+            for (NodeId peer : peers) {
+                table.expectAnswer(peer);
+                table.reported(peer, WELL);
+                assertThat(table.of(peer).isLate()).isFalse();
+            }
+            assertThat(table.of(ONE).isUnresponsive()).isTrue();
+            pass(Duration.ofSeconds(1));
+        }
+        assertThat(heartbeats).containsOnly(ONE).hasSizeLessThan(250);
+
+        pass(Duration.ofMinutes(1));
+        heartbeats.clear();
+        pass(Duration.ofMinutes(1));
+        assertThat(heartbeats).isEmpty();
+    }
+
+    @Test
+    void aPeerThatIsAvoidedCanStillSayThatItIsWellAgain() {
+        answers.put(ONE, WELL.toBuilder().setCondition(Condition.AVOID).build());
+        sendHeartbeat(ONE);
+        pass(Duration.ofSeconds(20));
+        assertThat(table.of(ONE).condition()).isEqualTo(Condition.AVOID);
+
+        answers.put(ONE, WELL);
+        pass(Duration.ofMillis(500));
+        assertThat(table.of(ONE).condition()).isEqualTo(Condition.WELL);
+    }
+
+    @Test
+    void whatAPeerSaidBeforeItsRestartDoesNotShowThatItHasALeader() {
+        table.reported(ONE, WELL);
+        assertThat(table.of(ONE).hasLeader(1)).isTrue();
+
+        table.connectionFailed(ONE);
+        table.heard(ONE);
+
+        assertThat(table.of(ONE).hasLeader(1)).isFalse();
+    }
+
+    @Test
+    void aNodeThatHearsNobodyIsHeldDownUntilItsLinkHasBeenSteady() {
+        loseTouchWith(ONE, OTHER);
+        pass(PeerTable.HOLD_DOWN.dividedBy(2));
+        assertThat(table.wasCutOff()).isTrue();
+
+        loseTouchWith(ONE, OTHER);
+        pass(PeerTable.HOLD_DOWN.minusSeconds(1));
+        assertThat(table.wasCutOff()).isTrue();
+        pass(Duration.ofSeconds(1));
+        assertThat(table.wasCutOff()).isFalse();
+    }
+
+    @Test
+    void silentPeersAreNotHeldAgainstANodeThatHearsOthers() {
+        table.expectAnswer(ONE);
+        table.expectAnswer(OTHER);
+        pass(Duration.ofMillis(300));
+        table.heard(THIRD);
+        pass(Duration.ofSeconds(5));
+
+        assertThat(table.wasCutOff()).isFalse();
+    }
+
+    @Test
+    void oneSilentPeerAtATimeProvesNothingEvenToAnIdleNode() {
+        loseTouchWith(ONE);
+        loseTouchWith(OTHER);
+
+        assertThat(table.wasCutOff()).isFalse();
+    }
+
+    private void loseTouchWith(NodeId... peers) {
+        List.of(peers).forEach(table::expectAnswer);
+        pass(Duration.ofSeconds(1));
+        List.of(peers).forEach(table::heard);
+    }
+
+    private void sendHeartbeat(NodeId peer) {
+        heartbeats.add(peer);
+        Head answer = answers.get(peer);
+        if (answer != null) {
+            table.expectAnswer(peer);
+            table.reported(peer, answer);
+        }
+    }
+
+    private void pass(Duration time) {
+        for (long tick = 0; tick < time.dividedBy(PeerTable.TICK); tick++) {
+            table.tick();
+        }
+    }
+}
