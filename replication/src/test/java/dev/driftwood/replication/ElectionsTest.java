@@ -106,21 +106,33 @@ class ElectionsTest {
 
     /** Its own lag is part of the time that a rehearsal seems to take. */
     @Test
-    void andASwampedOneWaitsForNoRehearsal() throws Exception {
+    void aStarvedLeaderHandsOverWithoutARehearsal() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             slowDownRehearsals(cluster.node(1), new AtomicBoolean(true), new AtomicInteger());
             slowDownRehearsals(cluster.node(2), new AtomicBoolean(true), new AtomicInteger());
 
             cluster.runUntil(() -> {
-                Lags.swamp(cluster.node(0).transport());
+                Lags.starve(cluster.node(0).transport());
                 return cluster.node(1).leads() || cluster.node(2).leads();
             });
         }
     }
 
+    @Test
+    void aLeaderThatIsOnlyBusyKeepsItsLead() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+
+            await().during(Duration.ofSeconds(4)).atMost(Duration.ofSeconds(20)).until(() -> {
+                Lags.swamp(cluster.node(0).transport());
+                return cluster.node(0).leads();
+            });
+        }
+    }
+
     private static boolean isUnwell(TestCluster.Node node) {
-        return node.transport().lag().hasBeenSwamped() || node.transport().isFlapping();
+        return node.transport().lag().isStarved() || node.transport().isFlapping();
     }
 
     private static void slowDownRehearsals(TestCluster.Node voter, AtomicBoolean isSlow, AtomicInteger rehearsals) {

@@ -432,7 +432,7 @@ final class TestCluster implements AutoCloseable {
                             id(),
                             leads(),
                             transport().ownDisk().hasBeenSlow(),
-                            transport().lag().hasBeenSwamped(),
+                            transport().lag().isSwamped(),
                             transport().isFlapping(),
                             replica().map(replica -> replica.context().roster()));
         }

@@ -3,8 +3,6 @@ package dev.driftwood.net.transport;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * How long a message that has arrived waits for a thread, here or at the nodes that this one calls. Thread-safe.
@@ -33,13 +31,8 @@ public final class SchedulingDelayMonitor {
 
     private static final int WELL_TIME_DISCOUNT = 3;
 
-    /** A node that has been relieved of its duties looks well for that very reason. */
-    private static final long CONVALESCENCE_NANOS = Duration.ofSeconds(15).toNanos();
-
     /** So many that one pause, however long, does not make a node swamped. */
     private static final int TICKS_AVERAGED = 6;
-
-    private static final Logger log = LoggerFactory.getLogger(SchedulingDelayMonitor.class);
 
     private final LongSupplier nanoTime;
     private final CpuStarvationDetector starvation;
@@ -51,23 +44,13 @@ public final class SchedulingDelayMonitor {
     private volatile Reading last;
 
     private record Reading(
-            long at,
-            Duration lag,
-            long ownNanos,
-            boolean isSwamped,
-            boolean isStarved,
-            long convalescentUntil,
-            long keepsUpSince) {
-        boolean isConvalescent() {
-            return convalescentUntil - at > 0;
-        }
-    }
+            long at, Duration lag, long ownNanos, boolean isSwamped, boolean isStarved, long keepsUpSince) {}
 
     SchedulingDelayMonitor(LongSupplier nanoTime, LongSupplier cpuNanos, Consumer<Duration> spin) {
         this.nanoTime = nanoTime;
         long now = nanoTime.getAsLong();
         starvation = new CpuStarvationDetector(cpuNanos, spin, now);
-        last = new Reading(now, Duration.ZERO, 0, false, false, now, now);
+        last = new Reading(now, Duration.ZERO, 0, false, false, now);
     }
 
     void waitedHere(long nanos) {
@@ -109,11 +92,6 @@ public final class SchedulingDelayMonitor {
         return read().isStarved();
     }
 
-    /** Whether this node has lately been swamped for more than a moment. */
-    public boolean hasBeenSwamped() {
-        return read().isConvalescent();
-    }
-
     /** For how long this node has lagged little, or not much more than its peers. */
     public Duration keptUpFor() {
         Reading reading = read();
@@ -142,7 +120,6 @@ public final class SchedulingDelayMonitor {
                 own,
                 isSwamped || isStarved,
                 isStarved,
-                isLasting || isStarved ? now + CONVALESCENCE_NANOS : last.convalescentUntil(),
                 isStarved || isBehindPeers ? now : last.keepsUpSince());
         return last;
     }
@@ -150,10 +127,6 @@ public final class SchedulingDelayMonitor {
     private boolean isLasting(boolean isSwamped, long elapsed) {
         long change = isSwamped ? Math.min(elapsed, RecentWaitMean.LONGEST_NANOS) : -elapsed / WELL_TIME_DISCOUNT;
         swampedForNanos = Math.clamp(swampedForNanos + change, 0, LASTING_NANOS);
-        boolean isLasting = isSwamped && swampedForNanos == LASTING_NANOS;
-        if (isLasting && !last.isConvalescent()) {
-            log.warn("This node is far behind its peers, so it hands over its leads until it is well again");
-        }
-        return isLasting;
+        return isSwamped && swampedForNanos == LASTING_NANOS;
     }
 }

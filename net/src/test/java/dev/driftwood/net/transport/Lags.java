@@ -25,6 +25,6 @@ public final class Lags {
         last.setAccessible(true);
         reading.setAccessible(true);
         long at = System.nanoTime() + Duration.ofHours(1).toNanos();
-        last.set(lag, reading.newInstance(at, LAG, LAG.toNanos(), true, isStarved, at + 1, at));
+        last.set(lag, reading.newInstance(at, LAG, LAG.toNanos(), true, isStarved, at));
     }
 }

@@ -33,29 +33,30 @@ class SchedulingDelayMonitorTest {
 
         assertThat(schedulingDelayMonitor.recent()).isGreaterThan(LONG.dividedBy(2));
         assertThat(schedulingDelayMonitor.isSwamped()).isFalse();
-        assertThat(schedulingDelayMonitor.hasBeenSwamped()).isFalse();
     }
 
     @Test
-    void burstsAreForgotten() {
+    void burstsDoNotMakeANodeStarved() {
+        cores = 0.1;
         for (int burst = 0; burst < 10; burst++) {
             pass(Duration.ofMillis(400), LONG, SHORT);
             pass(Duration.ofSeconds(3), SHORT, SHORT);
-            assertThat(schedulingDelayMonitor.hasBeenSwamped()).isFalse();
+            assertThat(schedulingDelayMonitor.isStarved()).isFalse();
         }
     }
 
     @Test
-    void aNodeThatIsSwampedOnAndOffIsRememberedForAWhile() {
+    void aNodeThatIsSwampedOnAndOffWhileItGetsLittleCpuIsStarvedForAWhile() {
+        cores = 0.1;
         for (int round = 0; round < 10; round++) {
             pass(Duration.ofMillis(400), LONG, SHORT);
             pass(Duration.ofMillis(400), SHORT, SHORT);
         }
         pass(Duration.ofSeconds(10), SHORT, SHORT);
-        assertThat(schedulingDelayMonitor.hasBeenSwamped()).isTrue();
+        assertThat(schedulingDelayMonitor.isStarved()).isTrue();
 
-        pass(Duration.ofSeconds(10), SHORT, SHORT);
-        assertThat(schedulingDelayMonitor.hasBeenSwamped()).isFalse();
+        pass(Duration.ofSeconds(30), SHORT, SHORT);
+        assertThat(schedulingDelayMonitor.isStarved()).isFalse();
     }
 
     @Test

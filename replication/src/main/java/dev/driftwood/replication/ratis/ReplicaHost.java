@@ -59,9 +59,9 @@ public record ReplicaHost(
         return isUnwell() || transport.ownDisk().isSlow();
     }
 
-    /** Whether it {@link #cannotLead}, or has been swamped or cut off. */
+    /** Whether it {@link #cannotLead}, is starved, or has been cut off. Load is no reason: its leads would only swamp the next node. */
     public boolean isUnwell() {
-        return cannotLead() || transport.lag().hasBeenSwamped() || transport.isFlapping();
+        return cannotLead() || transport.lag().isStarved() || transport.isFlapping();
     }
 
     /** Whether it is about to stop, or has a full disk. */

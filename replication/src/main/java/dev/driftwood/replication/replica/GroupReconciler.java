@@ -57,7 +57,7 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
         return host.shunsLeading() || replica.isDamaged();
     }
 
-    /** A leader that is well waits for a moment at which the election will be quick. A swamped one would time its own lag. */
+    /** A leader that is well waits for a moment at which the election will be quick. A starved one would time its own lag. */
     private boolean isTimeToHandOver(NodeId successor, CommittedMembers roster) {
         return host.isUnwell()
                 || replica.isDamaged()
@@ -78,13 +78,13 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
         if (!leaving && !shunsLeading()) {
             return Optional.empty();
         }
-        boolean isOnlySwamped = !leaving && !replica.isDamaged() && !host.cannotLead();
+        boolean couldGoOn = !leaving && !replica.isDamaged() && !host.cannotLead();
         Optional<NodeId> fit = firstThatSays(
                 plan.wanted().stream()
                         .filter(node -> host.liveness().healthOf(node).mayVote())
                         .toList(),
                 roster,
-                status -> status.getFitToLead() && (status.getKeepsUp() || !isOnlySwamped));
+                status -> status.getFitToLead() && (status.getKeepsUp() || !couldGoOn));
         if (fit.isPresent()) {
             return fit;
         }
