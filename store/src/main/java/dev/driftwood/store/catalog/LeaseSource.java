@@ -9,4 +9,9 @@ interface LeaseSource {
 
     /** Returns for how long from now a copy with this digest may be used, or zero if that is not known. */
     Duration confirm(long digest, Duration wanted, Deadline deadline);
+
+    /** Whether heartbeats show that the primary will answer, however slowly. */
+    default boolean isPrimaryWell() {
+        return false;
+    }
 }

@@ -2,15 +2,19 @@ package dev.driftwood.store.catalog;
 
 import com.google.protobuf.Int64Value;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.PeerState;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.store.wire.LeaseRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /**
@@ -35,20 +39,30 @@ public record LeaseTree(Transport transport, Supplier<ClusterMap> maps) implemen
     @Override
     public Duration confirm(long digest, Duration wanted, Deadline deadline) {
         Optional<NodeId> parent = parentOf(transport.self(), maps.get())
-                .filter(node -> !transport.isUnresponsive(node) && !transport.isSwamped(node));
+                .filter(node -> !transport.isLate(node) && !transport.isSwamped(node));
         var request = LeaseRequest.newBuilder()
                 .setDigest(digest)
                 .setWantedMillis(wanted.toMillis())
                 .build();
-        try {
-            return parent.isEmpty()
-                    ? Duration.ZERO
-                    : Duration.ofMillis(transport
-                            .call(parent.get(), CONFIRM, request, deadline)
-                            .getValue());
-        } catch (CallFailed _) {
+        if (parent.isEmpty()) {
             return Duration.ZERO;
         }
+        // If a slow parent were given up, a busy cluster would send all of its renewals to the primary.
+        var reply = transport.callAsync(parent.get(), CONFIRM, request, deadline);
+        while (!reply.isDone() && !deadline.hasPassed() && !transport.isLate(parent.get())) {
+            var _ = TimeoutScheduler.awaitUntil(reply::isDone, () -> reply, deadline.atMost(ReadLease.HEDGE_AFTER));
+        }
+        return reply.state() == Future.State.SUCCESS
+                ? Duration.ofMillis(reply.resultNow().getValue())
+                : Duration.ZERO;
+    }
+
+    @Override
+    public boolean isPrimaryWell() {
+        List<PeerState> holders =
+                maps.get().holders(GroupId.MAP).stream().map(transport::watch).toList();
+        return holders.stream().noneMatch(PeerState::isLate)
+                && holders.stream().anyMatch(holder -> holder.hasLeader(GroupId.MAP.value()));
     }
 
     static Optional<NodeId> parentOf(NodeId node, ClusterMap map) {

@@ -3,6 +3,7 @@ package dev.driftwood.store.catalog;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.RequestCoalescer;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.store.wire.CatalogState;
@@ -31,8 +32,8 @@ final class ReadLease implements LeaseSource {
 
     /** The price of a longer lease is paid by whoever replaces or removes an entry, who waits this long. */
     static final Duration LENGTH = Duration.ofSeconds(2);
-    /** If the groups that answered last time have not answered by now, all are asked. */
-    private static final Duration HEDGE_AFTER = Duration.ofMillis(250);
+    /** If the groups that answered last time have not answered by now, all are asked, unless the primary is only busy. */
+    static final Duration HEDGE_AFTER = Duration.ofMillis(250);
 
     /** A lease in use is extended once half is left, so an extension must give more than that. */
     private static final Duration USEFUL_EXTENSION = Duration.ofMillis(1400);
@@ -127,7 +128,8 @@ final class ReadLease implements LeaseSource {
     private Optional<Boolean> extendOnce(Duration wanted, Deadline deadline) {
         if (isFailing || remaining().compareTo(wanted) < 0) {
             long askedAtNanos = clock.nanos();
-            Duration granted = source.confirm(replication.copy().digest(), wanted, deadline.atMost(HEDGE_AFTER));
+            Duration granted =
+                    source.confirm(replication.copy().digest(), wanted, deadline.atMost(LENGTH.dividedBy(2)));
             if (!granted.isPositive()) {
                 return RequestCoalescer.valueNow(renewals.callDetached(this, deadline));
             }
@@ -160,11 +162,11 @@ final class ReadLease implements LeaseSource {
     }
 
     private void catchUp(Deadline deadline) throws NotApplied {
-        Map<GroupRecipient, CatalogState> answers = ask(likelyQuorum, deadline.atMost(HEDGE_AFTER));
-        if (!CatalogQuorums.isReadQuorum(answers.keySet())) {
-            answers = ask(CatalogQuorums.ALL, deadline);
+        Map<GroupRecipient, CatalogState> answers = askLikelyQuorum(deadline);
+        if (!isQuorum(answers)) {
+            answers = ask(CatalogQuorums.ALL, deadline).await(ReadLease::isQuorum, deadline);
         }
-        if (!CatalogQuorums.isReadQuorum(answers.keySet())) {
+        if (!isQuorum(answers)) {
             throw new NotApplied("only " + answers.size() + " mirrors answered, and the map's group did not");
         }
         CatalogState primary = answers.get(CatalogQuorums.PRIMARY);
@@ -181,14 +183,30 @@ final class ReadLease implements LeaseSource {
         likelyQuorum = Set.copyOf(next);
     }
 
-    private Map<GroupRecipient, CatalogState> ask(Collection<GroupRecipient> groups, Deadline deadline) {
+    /** Two dozen more queries would only add to the load that has made the first one slow. */
+    private Map<GroupRecipient, CatalogState> askLikelyQuorum(Deadline deadline) {
+        Deadline patience = deadline.atMost(PATIENCE.dividedBy(2));
+        var query = ask(likelyQuorum, patience);
+        while (true) {
+            Deadline hedge = patience.atMost(HEDGE_AFTER);
+            Map<GroupRecipient, CatalogState> answers = query.await(ReadLease::isQuorum, hedge);
+            if (isQuorum(answers) || !hedge.hasPassed() || patience.hasPassed() || !source.isPrimaryWell()) {
+                return answers;
+            }
+        }
+    }
+
+    private static boolean isQuorum(Map<GroupRecipient, CatalogState> answers) {
+        return CatalogQuorums.isReadQuorum(answers.keySet());
+    }
+
+    private ParallelPeerQuery<GroupRecipient, CatalogState> ask(Collection<GroupRecipient> groups, Deadline deadline) {
         return CatalogReplication.poll(groups, group -> {
-                    CatalogState state = replication.revisionsAt(group, deadline);
-                    if (!group.equals(CatalogQuorums.PRIMARY) && !CatalogRecovery.hasLostNothing(state)) {
-                        throw new NotApplied("its shard was revived, and it may lack changes");
-                    }
-                    return state;
-                })
-                .await(answers -> CatalogQuorums.isReadQuorum(answers.keySet()), deadline);
+            CatalogState state = replication.revisionsAt(group, deadline);
+            if (!group.equals(CatalogQuorums.PRIMARY) && !CatalogRecovery.hasLostNothing(state)) {
+                throw new NotApplied("its shard was revived, and it may lack changes");
+            }
+            return state;
+        });
     }
 }

@@ -60,6 +60,7 @@ class CatalogTest {
     private final class Node implements GroupCalls, MonotonicClock {
         final Catalog catalog = new Catalog(this, this, InstantSource.system());
         final AtomicBoolean losesNextReply = new AtomicBoolean();
+        volatile Duration queryTime = Duration.ZERO;
         volatile Set<GroupRecipient> reachable = Set.copyOf(CatalogQuorums.ALL);
 
         Node reaching(Collection<GroupRecipient> groups) {
@@ -91,6 +92,9 @@ class CatalogTest {
         @Override
         public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline)
                 throws NotApplied {
+            if (to.equals(CatalogQuorums.PRIMARY) && queryTime.isPositive()) {
+                var _ = Deadline.after(queryTime).pause(queryTime);
+            }
             synchronized (tables) {
                 queries.incrementAndGet();
                 return new CatalogMachine().query(query, tableOf(to), context());
@@ -151,6 +155,28 @@ class CatalogTest {
 
         child.sleep(ReadLease.LENGTH.minusMillis(500));
         assertThat(child.catalog.leased()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSlowPrimaryIsWaitedForOnlyWhileItsHeartbeatsShowThatItIsWell(boolean isWell) {
+        Node reader = new Node();
+        reader.queryTime = Duration.ofMillis(isWell ? 500 : 1400);
+        reader.catalog.lease().extendFrom(new LeaseSource() {
+            @Override
+            public Duration confirm(long digest, Duration wanted, Deadline deadline) {
+                return Duration.ZERO;
+            }
+
+            @Override
+            public boolean isPrimaryWell() {
+                return isWell;
+            }
+        });
+
+        assertThat(reader.get("absent", patiently())).isEmpty();
+
+        assertThat(queries.get() == 1).as("only the primary was asked").isEqualTo(isWell);
     }
 
     @Test
