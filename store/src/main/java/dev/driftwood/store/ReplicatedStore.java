@@ -50,6 +50,7 @@ import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.HolderDiskLoads;
+import dev.driftwood.store.peer.LookUpRelays;
 import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.read.ObjectReader;
@@ -143,7 +144,13 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 shards, transport, shelf, deletionFence, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth));
         var port = new ClusterShardPort(uploads, new KeyLeaderCalls(transport, groups, shards, MonotonicClock.SYSTEM));
         var rows = new StagedRowResolver(port, homes);
-        versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), rows, heat, sixteenth);
+        versions = new VersionLookUp(
+                shards,
+                new ReplicaLookUps(transport, maps, shards),
+                new LookUpRelays(transport, maps, shards, heat),
+                rows,
+                heat,
+                sixteenth);
         var indexes = new BucketIndexes(catalog, BucketEntries.BUCKETS, groups, shards::lastRevival);
         var listed = new Listings.Node(groups, maps::current, shards, rows, catalog);
         listings = new Listings(listed, indexes, sixteenth, MonotonicClock.SYSTEM);

@@ -180,21 +180,18 @@ public final class ShardClient {
     }
 
     public Located locate(KeyHash key, Locate locate, Deadline deadline) {
-        return locate(key, QueryTarget.QUICKEST, locate, deadline);
+        return withoutOrphans(
+                locate, query(key, Query.newBuilder().setLocate(locate), Located.parser(), deadline), deadline);
     }
 
-    /** Each holder gets its share of these, so each counts for all of them. */
-    public Located locateAtAnyHolder(KeyHash key, Locate locate, Deadline deadline) {
+    /** Each holder gets its share of these, so each counts for all of them. The answer may still show an orphan. */
+    Located locateAtAnyHolder(KeyHash key, Locate locate, Deadline deadline) {
         int callers = locate.getCallers() * maps.current().holders(of(key)).size();
-        return locate(
-                key,
-                QueryTarget.ANY_REPLICA,
-                locate.toBuilder().setCallers(callers).build(),
-                deadline);
+        Query.Builder query = Query.newBuilder().setLocate(locate.toBuilder().setCallers(callers));
+        return query(key, QueryTarget.ANY_REPLICA, query, Located.parser(), deadline);
     }
 
-    private Located locate(KeyHash key, QueryTarget by, Locate locate, Deadline deadline) {
-        Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+    Located withoutOrphans(Locate locate, Located located, Deadline deadline) {
         Predicate<Version> isOrphan = version -> locate.getVersion() == 0
                 && version.getBucketId() != 0
                 && isOrphan(version, BucketIds.bucketOf(locate.getName()), located.getMayBeOrphan(), deadline);

@@ -14,6 +14,7 @@ import dev.driftwood.store.file.DiskLookUps;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.LookUpRelays;
 import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.WriteCommands;
@@ -37,6 +38,7 @@ public final class VersionLookUp {
 
     private final ShardClient shards;
     private final ReplicaLookUps replicas;
+    private final LookUpRelays relays;
     private final StagedRowResolver rows;
     private final ObjectHeat heat;
     private final Cache<Window, ExtentLayout> layouts;
@@ -52,9 +54,15 @@ public final class VersionLookUp {
     }
 
     public VersionLookUp(
-            ShardClient shards, ReplicaLookUps replicas, StagedRowResolver rows, ObjectHeat heat, long cacheBytes) {
+            ShardClient shards,
+            ReplicaLookUps replicas,
+            LookUpRelays relays,
+            StagedRowResolver rows,
+            ObjectHeat heat,
+            long cacheBytes) {
         this.shards = shards;
         this.replicas = replicas;
+        this.relays = relays;
         this.rows = rows;
         this.heat = heat;
         this.layouts = Caffeine.newBuilder()
@@ -102,7 +110,7 @@ public final class VersionLookUp {
         // A follower must first hear from its leader, which pays only when many look-ups share that.
         Located located = rows.locate(
                 () -> heat.isHot(name.hash()) && !shards.isHere(name.hash())
-                        ? shards.locateAtAnyHolder(name.hash(), locate, deadline)
+                        ? relays.locate(name.hash(), locate, deadline)
                         : shards.locate(name.hash(), locate, deadline),
                 deadline);
         heat.noteReported(name.toString(), located.getLookUpsASecond());
