@@ -184,6 +184,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [1922](1922-no-moment-when-all-shards-are-well.md) | There is no moment when all shards are well | |
 | [2060](2060-readers-who-wait-together-share-a-read.md) | Readers who wait together share a read | |
 | [2122](2122-a-backup-in-parts.md) | A backup in parts | |
+| [3481](3481-relays-for-a-viral-objects-look-ups.md) | Relays for a viral object's look-ups | |
 
 ## Consensus and membership
 
@@ -224,6 +225,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2041](2041-where-a-trivial-call-waits.md) | Where a trivial call waits on small, busy nodes | |
 | [3400](3400-holders-are-each-others-witnesses.md) | A shard's holders are each other's witnesses | |
 | [3401](3401-ratis-stays.md) | Ratis stays, again | |
+| [3480](3480-one-table-of-peers.md) | One table of peers | |
 
 ## Clients, the network and the JVM
 
