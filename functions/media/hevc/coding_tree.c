@@ -64,13 +64,13 @@ INLINE void reconstruct(int plane, int x, int y, int luma_log, int neighbours, i
   if (log == 2) {
     hevc_predict_4x4(at, mode, left_count, upper_count, !is_chroma);
     if (!is_coded) return;
-    tree.is_damaged |= hevc_read_residual_4x4(is_chroma, scan_for(mode), qp) == 0;
+    tree.is_damaged |= hevc_read_residual_4x4(plane, scan_for(mode), qp) == 0;
     hevc_add_residual_4x4(at, !is_chroma);
   } else {
     hevc_predict(at, log, mode, left_count, upper_count, !is_chroma, tree.headers.has_strong_smoothing);
     if (!is_coded) return;
     hevc_scan scan = log == 3 && !is_chroma ? scan_for(mode) : DIAGONAL_SCAN;
-    uint64_t groups = hevc_read_residual(log, is_chroma, scan, qp);
+    uint64_t groups = hevc_read_residual(log, plane, scan, qp);
     if (groups == 0) tree.is_damaged = true;
     hevc_add_residual(at, log, groups | 1);
   }
@@ -204,7 +204,7 @@ void hevc_tree_start(const hevc_headers *headers) {
   hevc_tree_clear();
   // A damaged block may have left some behind.
   memset(hevc_coefficients, 0, sizeof hevc_coefficients);
-  hevc_residual_start(headers->hides_signs, headers->has_scaling_lists);
+  hevc_residual_start(headers);
   tree.headers = *headers;
   tree.qp = headers->slice_qp;
 }

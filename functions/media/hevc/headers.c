@@ -96,6 +96,27 @@ static void read_usability(hevc_bits *in, hevc_colours *colours) {
   if (flag(in)) skip(in, 3), skip_numbers(in, 5);  // bitstream_restriction
 }
 
+// Section 7.3.4. The lists of inter blocks follow those of intra blocks, and the largest blocks have none for colour.
+static void read_scaling_lists(hevc_bits *in, hevc_headers *self) {
+  for (int size = 0; size < 4; size++) {
+    hevc_scaling_list lists[2 * HEVC_PLANES] = {0};
+    for (int i = 0, count = size == 3 ? 2 : 2 * HEVC_PLANES; i < count; i++) {
+      if (!flag(in)) {
+        lists[i] = lists[i - number(in, i)];  // One that names itself is the default.
+        continue;
+      }
+      uint8_t weight = size > 1 ? 8 + signed_number(in, 247) : 8;
+      lists[i].is_own = true, lists[i].first = weight;
+      for (int step = 0; step < (size == 0 ? 16 : 64); step++) {
+        lists[i].weights[step] = weight += signed_number(in, 128);
+        require(in, weight > 0);
+      }
+      if (size <= 1) lists[i].first = lists[i].weights[0];
+    }
+    memcpy(self->scaling_lists[size], lists, sizeof self->scaling_lists[size]);
+  }
+}
+
 bool hevc_read_sps(hevc_bits *in, hevc_headers *self) {
   enum { PROFILE_AND_LEVEL_BITS = 96, CHROMA_420 = 1 };
   skip(in, 4);                    // sps_video_parameter_set_id
@@ -108,8 +129,8 @@ bool hevc_read_sps(hevc_bits *in, hevc_headers *self) {
   number(in, 12);                    // log2_max_pic_order_cnt_lsb_minus4
   skip(in, 1), skip_numbers(in, 3);  // sps_sub_layer_ordering_info
   read_block_sizes(in, self);
-  if ((self->has_scaling_lists = flag(in))) require(in, !flag(in));  // sps_scaling_list_data_present_flag
-  skip(in, 1);                                                       // amp_enabled_flag
+  if ((self->has_scaling_lists = flag(in)) && flag(in)) read_scaling_lists(in, self);
+  skip(in, 1);  // amp_enabled_flag
   self->has_sample_offsets = flag(in);
   require(in, !flag(in));  // pcm_enabled_flag
   skip_reference_sets(in);

@@ -12,12 +12,19 @@ typedef struct {
   bool is_declined;
 } hevc_bits;
 
+// The weights are in the order of the diagonal scan. The first coefficient has its own in blocks of 16 and 32.
+typedef struct {
+  bool is_own;  // Otherwise it is the default.
+  uint8_t first, weights[64];
+} hevc_scaling_list;
+
 // The sizes of blocks are logarithms to the base 2.
 typedef struct {
   int width, height, shown_width, shown_height;
   hevc_colours colours;
   int tree_log, min_coding_log, min_transform_log, max_transform_log, max_transform_depth;
   bool has_scaling_lists, has_sample_offsets, has_strong_smoothing;
+  hevc_scaling_list scaling_lists[4][HEVC_PLANES];  // Of intra blocks, by size.
   int sps_id, pps_id;
 
   int picture_qp, qp_group_log, chroma_qp_offsets[2];

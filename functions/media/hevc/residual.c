@@ -8,7 +8,7 @@
 
 // Which of the groups to the right and below are coded chooses a pattern of contexts. A block of one group has its own.
 enum { RIGHT_CODED = 1, BELOW_CODED = 2, BOTH_CODED = 3, LONE_GROUP = 4, PATTERNS };
-enum { GROUP = 16, CHROMA_SIGNIFICANT_CONTEXTS = 27, FLAGGED_LEVELS = 8, NO_LANE = 0x80 };
+enum { GROUP = 16, CHROMA_SIGNIFICANT_CONTEXTS = 27, FLAGGED_LEVELS = 8, NO_LANE = 0x80, FLAT_WEIGHT = 16 };
 
 // A cell is 8 * x + y, and a step counts along a scan.
 static struct {
@@ -16,7 +16,8 @@ static struct {
   uint8_t contexts[4][8][GROUP];                // By scan, pattern and step.
   uint8_t step_of_lane[4][GROUP];               // By scan, and by the place in a group of `hevc_coefficients`.
   uint64_t ranks[256];                          // For each set bit of a byte, how many are set above it.
-  uint16_t weights[4][64][GROUP];               // The default scaling lists, by size and cell.
+  uint16_t weights[4][4][64][GROUP];            // The scaling lists, by plane, size and cell.
+  uint8_t largest_weights[4][4];
   uint8_t low_bytes[GROUP], high_bytes[GROUP];  // What escape codes add to the levels of a group.
   uint32_t least_mask_that_hides;  // A sign is hidden if the first and last levels are four or more steps apart.
   bool has_scaling_lists;
@@ -53,12 +54,6 @@ void hevc_residual_make_tables(void) {
   ROLLED (int i = 0; i < 256 * 8; i++) {
     int from_bit = i / 8 >> i % 8;
     tables.ranks[i / 8] |= (uint64_t)(from_bit & 1 ? __builtin_popcount(from_bit) - 1 : NO_LANE) << i % 8 * 8;
-  }
-  ROLLED (int size = 1; size < 4; size++) {
-    ROLLED (int i = 0, side = 4 << size; i < side * side; i++) {
-      int x = i >> (size + 2), y = i & (side - 1);
-      tables.weights[size][x / 4 * 8 + y / 4][x % 4 * 4 + y % 4] = DEFAULT_WEIGHTS[y >> (size - 1)][x >> (size - 1)];
-    }
   }
 }
 
@@ -150,14 +145,14 @@ INLINE uint32_t read_signs_and_escapes(cabac *in, int count, bool hides_sign, le
 // A coefficient is  (level * weight * factor + half) >> shift.
 typedef struct {
   v128_t factor, half;
-  int shift;
+  int shift, plain_factor;
 } scaling;
 
-// The largest default weight times the largest factor still fits in 16 bits.
 INLINE scaling scaling_for(int log, unsigned qp) {
   static const uint8_t FACTORS[8] = {40, 45, 51, 57, 64, 72};
   int shift = log + 3 - qp / 6, right = most(shift, 0);
-  return (scaling){wasm_i16x8_splat(FACTORS[qp % 6] << (right - shift)), wasm_i16x8_splat(1 << right >> 1), right};
+  int factor = FACTORS[qp % 6] << (right - shift);
+  return (scaling){wasm_i16x8_splat(factor), wasm_i16x8_splat(1 << right >> 1), right, factor};
 }
 
 INLINE v128_t scale(v128_t sizes, v128_t are_negative, v128_t weights, scaling by) {
@@ -171,7 +166,7 @@ INLINE v128_t scale(v128_t sizes, v128_t are_negative, v128_t weights, scaling b
 // `weights` is NULL where they are flat.
 INLINE void write_group(v128_t to[2], hevc_scan scan, uint32_t significant, uint32_t above_one, uint32_t signs,
                         const uint16_t *weights, scaling by) {
-  v128_t masks = wasm_i32x4_splat(above_one | signs << 16), zeros = wasm_i8x16_splat(0), flat = wasm_i16x8_splat(16);
+  v128_t masks = wasm_i32x4_splat(above_one | signs << 16), zeros = wasm_i8x16_splat(0), flat = wasm_i16x8_splat(FLAT_WEIGHT);
   v128_t rising = wasm_u64x2_splat(0x8040201008040201), falling = wasm_u64x2_splat(0x0102040810204080);
   v128_t are_above_one = wasm_i8x16_shuffle(masks, masks, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1) & rising;
   v128_t are_negative = wasm_i8x16_shuffle(masks, masks, 3, 3, 3, 3, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2) & falling;
@@ -192,7 +187,8 @@ INLINE void write_group(v128_t to[2], hevc_scan scan, uint32_t significant, uint
                 weights ? wasm_v128_load(weights + 8) : flat, by);
 }
 
-INLINE uint64_t read_residual(int log, bool is_chroma, hevc_scan scan, int qp, bool has_scaling_lists) {
+INLINE uint64_t read_residual(int log, int plane, hevc_scan scan, int qp) {
+  bool is_chroma = plane > 0, has_scaling_lists = tables.has_scaling_lists;
   cabac in_registers = cabac_state.decoder, *in = &in_registers;
   unsigned last = read_last_step(in, log, is_chroma, scan), size = (log - 2) & 3;
   int corner_context = SIGNIFICANT_CONTEXTS + is_chroma * CHROMA_SIGNIFICANT_CONTEXTS;
@@ -201,6 +197,8 @@ INLINE uint64_t read_residual(int log, bool is_chroma, hevc_scan scan, int qp, b
                                         : scan == DIAGONAL_SCAN ? 9
                                                                 : 15);
   scaling scaling = scaling_for(log, qp);
+  // A weight times the factor must fit in 16 bits, as every default one does.
+  if (tables.largest_weights[plane][size] * scaling.plain_factor > INT16_MAX) return 0;
   uint64_t coded = 0;
   uint32_t all_levels = 0;
   level_flags flags = {0, 0};
@@ -226,22 +224,35 @@ INLINE uint64_t read_residual(int log, bool is_chroma, hevc_scan scan, int qp, b
     bool hides_sign = significant >> __builtin_ctz(significant) >= tables.least_mask_that_hides;
     uint32_t signs = read_signs_and_escapes(in, count, hides_sign, flags, &all_levels);
     write_group(hevc_coefficients[cell], scan, significant, flags.above_one, signs,
-                has_scaling_lists ? tables.weights[size][cell] : NULL, scaling);
+                has_scaling_lists ? tables.weights[plane][size][cell] : NULL, scaling);
   }
   cabac_state.decoder = in_registers;
   return all_levels > INT16_MAX ? 0 : coded;
 }
 
-void hevc_residual_start(bool hides_signs, bool has_scaling_lists) {
-  tables.least_mask_that_hides = hides_signs ? 1 << 4 : UINT32_MAX;
-  tables.has_scaling_lists = has_scaling_lists;
+static void spread_weights(int plane, int size, const hevc_scaling_list *list) {
+  int side = 4 << size, coarseness = most(size - 1, 0), largest = 0;
+  ROLLED (int i = 0; i < side * side; i++) {
+    int x = i >> (size + 2), y = i & (side - 1), column = x >> coarseness, row = y >> coarseness;
+    int weight = size == 0 ? FLAT_WEIGHT : DEFAULT_WEIGHTS[row][column];
+    if (list->is_own) weight = i == 0 ? list->first : list->weights[tables.steps[DIAGONAL_SCAN][size == 0 ? 2 : 3][column * 8 + row]];
+    tables.weights[plane][size][x / 4 * 8 + y / 4][x % 4 * 4 + y % 4] = weight;
+    largest = most(largest, weight);
+  }
+  tables.largest_weights[plane][size] = largest;
 }
 
-uint64_t hevc_read_residual_4x4(bool is_chroma, hevc_scan scan, int qp) {
-  return read_residual(2, is_chroma, scan & 3, qp, false);
+void hevc_residual_start(const hevc_headers *headers) {
+  tables.least_mask_that_hides = headers->hides_signs ? 1 << 4 : UINT32_MAX;
+  tables.has_scaling_lists = headers->has_scaling_lists;
+  ROLLED (int i = 0; headers->has_scaling_lists && i < 4 * HEVC_PLANES; i++) {
+    spread_weights(i / 4, i % 4, &headers->scaling_lists[i % 4][i / 4]);
+  }
 }
 
-uint64_t hevc_read_residual(int log, bool is_chroma, hevc_scan scan, int qp) {
+uint64_t hevc_read_residual_4x4(int plane, hevc_scan scan, int qp) { return read_residual(2, plane & 3, scan & 3, qp); }
+
+uint64_t hevc_read_residual(int log, int plane, hevc_scan scan, int qp) {
   __builtin_assume(log > 2);
-  return read_residual(log, is_chroma, scan & 3, qp, tables.has_scaling_lists);
+  return read_residual(log, plane & 3, scan & 3, qp);
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.tooling.Checkout;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +46,7 @@ class HevcStillTest {
                     "sao=" + random.nextInt(2),
                     "wpp=" + random.nextInt(2),
                     "strong-intra-smoothing=" + random.nextInt(2),
-                    "scaling-list=" + any(random, "off", "default"),
+                    "scaling-list=" + any(random, "off", "default", ownScalingLists(random, "lists-" + i)),
                     "cbqpoffs=" + random.nextInt(-12, 13),
                     "crqpoffs=" + random.nextInt(-12, 13),
                     any(random, "keyint=1", "keyint=9", "colorprim=smpte432:transfer=bt709:colormatrix=bt709:sar=2"),
@@ -52,6 +54,29 @@ class HevcStillTest {
                             + random.nextInt(52));
             encode(filters, settings, "random-" + i + ".mp4");
         }
+    }
+
+    /** Each list is new, or the one before it, which the encoder then only refers to. */
+    private static String ownScalingLists(Random random, String file) {
+        var text = new StringBuilder();
+        for (int side = 4; side <= 32; side *= 2) {
+            String weights = "";
+            int corner = 0;
+            for (String kind : List.of("INTRA", "INTER")) {
+                for (String plane : side == 32 ? List.of("LUMA") : List.of("LUMA", "CHROMAU", "CHROMAV")) {
+                    if (weights.isEmpty() || random.nextBoolean()) {
+                        weights = random.ints(side == 4 ? 16 : 64, 8, 72)
+                                .mapToObj(weight -> weight + ",")
+                                .collect(Collectors.joining());
+                        corner = random.nextInt(8, 72);
+                    }
+                    String name = kind + side + "X" + side + "_" + plane;
+                    text.append(name + " =\n" + weights + "\n" + (side > 8 ? name + "_DC =\n" + corner + "\n" : ""));
+                }
+            }
+        }
+        bench.write(file, text.toString().getBytes(StandardCharsets.US_ASCII));
+        return file;
     }
 
     private static String any(Random random, String... choices) {
