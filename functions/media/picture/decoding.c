@@ -104,6 +104,16 @@ bool decoding_wants_motion(const decoding *self) {
   return wants;
 }
 
+bool decoding_is_lossy(const decoding *self) {
+  bool is = true;
+  for (const output *out = self->outputs; out < self->outputs + self->count; out++) {
+    const rendition *one = out->rendition;
+    is &= one->encoder != NULL && one->quality <= one->encoder->usual_quality && one->quality <= DEFAULT_QUALITY &&
+          one->encoder->usual_quality <= DEFAULT_QUALITY && one->alpha_encoder == NULL;
+  }
+  return is;
+}
+
 void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels) {
   require_decodable_size(self->source, header->width, header->height, max_pixels);
   uint64_t animated_pixels = 0;

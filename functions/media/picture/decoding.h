@@ -29,6 +29,9 @@ void decoding_expect_sharpness(decoding *self);
 // Whether any rendition would take more than one frame.
 bool decoding_wants_motion(const decoding *self);
 
+// Whether every rendition is encoded with losses, at no more than its format's usual quality.
+bool decoding_is_lossy(const decoding *self);
+
 // Fails the function if the picture, or the animation that is wanted of it, is too large.
 void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels);
 

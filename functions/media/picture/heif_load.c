@@ -5,15 +5,20 @@
 
 #include "picture/decoding.h"
 #include "picture/heif_alpha.h"
+#include "picture/heif_averaging.h"
 #include "picture/heif_deep.h"
 #include "picture/heif_layers.h"
 
 // Up to this scale, shrinking hides the edges of blocks as well as the codec's own filters would.
 static const double SCALE_THAT_HIDES_BLOCKS = 1 / 3.0;
 
-// A photo of 4,000 pixels that becomes one of 2,048 counts as halved. A larger result may be looked at closely.
+// A photo of 4,000 pixels that becomes one of 2,048 counts as halved. A larger result may be looked at closely,
+// unless its own encoding loses more than the filters would mend.
 static const double SCALE_OF_HALVING = 0.52;
 enum { MAX_HALVED_SIDE = 2048 };
+
+// Averaging stops while the picture is still so many times as fine as the result.
+enum { AVERAGED_OVER_RESULT = 3, MAX_HALVINGS = 4 };
 
 enum { IDENTITY_MATRIX = 0, BT709_MATRIX = 1, SMPTE240_MATRIX = 7, YCGCO_MATRIX = 8, BT2020_MATRIX = 9 };
 enum { MATRIX_FROM_PRIMARIES = 12, XYZ_PRIMARIES = 10, NO_COLOUR = 128 };
@@ -35,7 +40,9 @@ typedef struct {
   colour_transform *colours;
   bool shrinks_much, is_deep, is_converted, is_premultiplied;
   const picture *alpha;  // Of the whole picture. It has no pixels if that is opaque.
-  int top, rows;         // In pixels of the picture.
+  int halvings;          // Of each tile. What follows is in the pixels that this leaves.
+  int width, height, tile_width, tile_height, top, rows;
+  buffer averaged;
 } band;
 
 static int smaller(int a, int b) { return a < b ? a : b; }
@@ -50,10 +57,23 @@ static tile_range tiles_under(span wanted, double offset, int side, int count) {
                       fmin(count - 1, fmax(0, wanted.end + offset + MARGIN) / side)};
 }
 
-static band band_open(heif_file *file, const picture *alpha, demand wanted, tile_shrinking shrinking) {
+// No mean may take in padding, or what the file's own crop hides.
+static int halvings_for(demand wanted, const heif_item *item, const heif_item *tile) {
+  uint32_t edges = item->width | item->height | tile->width | tile->height | item->shown_width | item->shown_height |
+                   (uint32_t)item->left | (uint32_t)item->top;
+  double scale = fmax(wanted.x_scale, wanted.y_scale);
+  int count = 0;
+  while (count < MAX_HALVINGS && scale * (2 << count) * AVERAGED_OVER_RESULT <= 1 && edges % (4 << count) == 0) count++;
+  return count;
+}
+
+static band band_open(heif_file *file, const picture *alpha, demand wanted, tile_shrinking shrinking, bool has_alpha) {
   const heif_item *item = file->primary;
   heif_grid grid = heif_grid_of(file, item);
+  int halvings = shrinking == SHRINKS_MUCH && !has_alpha ? halvings_for(wanted, item, grid.tiles[0]) : 0;
   return (band){file, item, grid, tile_decoder_new(file, shrinking), .shrinks_much = shrinking == SHRINKS_MUCH, .alpha = alpha,
+                .halvings = halvings, .width = item->width >> halvings, .height = item->height >> halvings,
+                .tile_width = grid.tiles[0]->width >> halvings, .tile_height = grid.tiles[0]->height >> halvings,
                 .wanted_columns = tiles_under(wanted.x, item->left, grid.tiles[0]->width, grid.columns),
                 .wanted_rows = tiles_under(wanted.y, item->top, grid.tiles[0]->height, grid.rows),
                 .is_premultiplied = item->is_premultiplied || (item->alpha == NULL && grid.tiles[0]->is_premultiplied)};
@@ -63,6 +83,7 @@ static void band_close(band *self) {
   for (int plane = 0; plane < RGB; plane++) picture_free(&self->planes[plane]);
   if (self->is_deep) colour_transform_free(self->colours);
   tile_decoder_free(self->decoder);
+  buffer_free(&self->averaged);
   free(self->grid.tiles);
 }
 
@@ -120,10 +141,10 @@ static void band_take_format(band *self, tile_format format) {
   bool has_edges = self->alpha->pixels != NULL && !self->is_premultiplied && format.planes > 1 &&
                    format.chroma_x_shift && !self->shrinks_much;
   self->is_converted = self->is_deep || has_edges;
-  if (self->is_converted) self->planes[0] = picture_new(self->item->width, first->height, RGBA);
+  if (self->is_converted) self->planes[0] = picture_new(self->width, self->tile_height, RGBA);
   for (int plane = 0; !self->is_converted && plane < format.planes; plane++) {
-    self->planes[plane] = picture_new(shift_up(self->item->width, x_shift(self, plane)),
-                                      shift_up(first->height, y_shift(self, plane)), GREY);
+    self->planes[plane] = picture_new(shift_up(self->width, x_shift(self, plane)),
+                                      shift_up(self->tile_height, y_shift(self, plane)), GREY);
   }
 }
 
@@ -159,19 +180,25 @@ static void require_same_format(const band *self, const tile_format *format) {
 
 // Decodes the next row of tiles, if there is one.
 static bool band_next(band *self) {
-  int width = self->grid.tiles[0]->width, height = self->grid.tiles[0]->height;
+  int width = self->tile_width, height = self->tile_height;
   self->top += self->rows;
-  self->rows = smaller(height, self->item->height - self->top);
+  self->rows = smaller(height, self->height - self->top);
   if (self->rows == 0) return false;
   int row = self->top / height;
   for (int column = self->wanted_columns.first; row <= self->wanted_rows.last && column <= self->wanted_columns.last; column++) {
     tile tile = tile_decode(self->decoder, self->grid.tiles[row * self->grid.columns + column]);
+    tile = tile_averaged(tile, width << self->halvings, height << self->halvings, self->halvings, &self->averaged);
     if (self->format.planes == 0) band_take_format(self, tile.format);
     require_same_format(self, &tile.format);
     (self->is_converted ? band_draw_deep : band_draw)(self, &tile, column * width,
-                                                 smaller(width, self->item->width - column * width));
+                                                 smaller(width, self->width - column * width));
   }
   return true;
+}
+
+static sample_grid grid_of(const band *band, int x_shift, int y_shift) {
+  return (sample_grid){shift_up(band->width, x_shift),          shift_up(band->height, y_shift), 1.0 / (1 << (x_shift + band->halvings)),
+                       1.0 / (1 << (y_shift + band->halvings)), -band->item->left,               -band->item->top};
 }
 
 // A grey picture gets planes of colour that are one sample each.
@@ -180,8 +207,7 @@ static void expect_planes(const band *band, decoding *decoding, colour_standard 
   sample_grid grids[RGBA];
   for (int plane = 0; plane < RGBA; plane++) {
     int x = plane < RGB ? x_shift(band, plane) : 0, y = plane < RGB ? y_shift(band, plane) : 0;
-    grids[plane] = (sample_grid){
-        shift_up(item->width, x), shift_up(item->height, y), 1.0 / (1 << x), 1.0 / (1 << y), -item->left, -item->top};
+    grids[plane] = grid_of(band, x, y);
     if (plane >= band->format.planes && plane < RGB) {
       grids[plane] = (sample_grid){1, 1, 1.0 / item->width, 1.0 / item->height, 0, 0};
     }
@@ -219,8 +245,7 @@ static void push_planes(band *band, decoding *decoding, const picture *alpha) {
 }
 
 static void push_converted(band *band, decoding *decoding) {
-  const heif_item *item = band->item;
-  decoding_expect_rows(decoding, RGBA, (sample_grid){item->width, item->height, 1, 1, -item->left, -item->top});
+  decoding_expect_rows(decoding, RGBA, grid_of(band, 0, 0));
   push_rows_above(band, decoding, 0);
   do {
     for (int y = 0; y < band->rows; y++) decoding_push(decoding, 0, picture_row(&band->planes[0], y));
@@ -228,7 +253,7 @@ static void push_converted(band *band, decoding *decoding) {
 }
 
 static void push_frame(band *band, decoding *decoding) {
-  band->top = band->wanted_rows.first * band->grid.tiles[0]->height;
+  band->top = band->wanted_rows.first * band->tile_height;
   band->rows = 0;
   band_next(band);
   if (!band->is_deep) decoding_set_colours(decoding, band->colours);
@@ -239,11 +264,11 @@ static void push_frame(band *band, decoding *decoding) {
   }
 }
 
-static tile_shrinking shrinking_for(demand wanted) {
+static tile_shrinking shrinking_for(demand wanted, bool is_lossy) {
   double scale = fmax(wanted.x_scale, wanted.y_scale);
   double side = fmax((wanted.x.end - wanted.x.start) * wanted.x_scale, (wanted.y.end - wanted.y.start) * wanted.y_scale);
   if (scale <= SCALE_THAT_HIDES_BLOCKS) return SHRINKS_MUCH;
-  return scale <= SCALE_OF_HALVING && round(side) <= MAX_HALVED_SIDE ? SHRINKS_BY_HALF : SHRINKS_LITTLE;
+  return (is_lossy && scale <= 1) || (scale <= SCALE_OF_HALVING && round(side) <= MAX_HALVED_SIDE) ? SHRINKS_BY_HALF : SHRINKS_LITTLE;
 }
 
 // Returns the duration of the last frame, which it does not end.
@@ -252,7 +277,8 @@ static int push_tiles(heif_file *file, decoding *decoding) {
   decoding_start(decoding, &header, header.has_alpha ? MAX_HELD_PIXELS : MAX_STREAMED_PIXELS);
   demand wanted = decoding_demand(decoding, 0);
   picture alpha = {0};
-  band band = band_open(file, &alpha, wanted, header.frames > 1 ? SHRINKS_LITTLE : shrinking_for(wanted));
+  tile_shrinking shrinking = header.frames > 1 ? SHRINKS_LITTLE : shrinking_for(wanted, decoding_is_lossy(decoding));
+  band band = band_open(file, &alpha, wanted, shrinking, header.has_alpha);
   if (header.has_alpha) alpha = picture_new(file->primary->width, file->primary->height, GREY);
 
   tile_decoder *alpha_decoder = tile_decoder_new(file, SHRINKS_LITTLE);

@@ -29,7 +29,7 @@ void tile_narrow_row(const tile *self, int plane, int y, int count, uint8_t *to)
 typedef struct tile_decoder tile_decoder;
 
 // A picture that will shrink much is decoded without the filters that smooth the edges of its blocks. One that will
-// shrink by half is too, if it is HEVC of a camera's quality.
+// shrink by half, or be encoded with losses, is too, if it is HEVC of a camera's quality.
 typedef enum { SHRINKS_LITTLE, SHRINKS_BY_HALF, SHRINKS_MUCH } tile_shrinking;
 
 tile_decoder *tile_decoder_new(heif_file *file, tile_shrinking shrinking);
