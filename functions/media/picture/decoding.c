@@ -27,7 +27,6 @@ struct decoding {
   colour_transform *colours;
   colour_standard standard;
   const int *original_sides;  // NULL unless the source stands in for another.
-  bool is_sharp;
   int planes, frames_ended, count;
   output outputs[];
 };
@@ -44,8 +43,6 @@ decoding *decoding_new(const reader *source, rendition renditions[], int count) 
 void decoding_stand_in(decoding *self, const int original_sides[AXES]) {
   self->original_sides = original_sides;
 }
-
-void decoding_expect_sharpness(decoding *self) { self->is_sharp = true; }
 
 void decoding_finish(decoding *self) {
   for (output *out = self->outputs; out < self->outputs + self->count; out++) {
@@ -167,7 +164,7 @@ static resizing plan_of(const decoding *self, const output *out, int plane) {
 }
 
 demand decoding_demand(const decoding *self, int plane) {
-  double spare = self->is_sharp ? SPARE_SCALE_OF_A_SHARP_SOURCE : 0;
+  double spare = self->original_sides != NULL ? SPARE_SCALE_OF_A_SHARP_SOURCE : 0;
   demand all = {{INFINITY, 0}, {INFINITY, 0}, 0, 0};
   for (const output *out = self->outputs; out < self->outputs + self->count; out++) {
     resizing plan = plan_of(self, out, plane);

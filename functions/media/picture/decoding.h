@@ -20,11 +20,9 @@ void decoding_finish(decoding *self);
 // Runs the decoder of the source's format, and finishes the decoding.
 void picture_decode(reader *source, decoding *decoding);
 
-// Says that the source is a shrunken copy of an upright picture of these sides, to which the framings apply.
+// Says that the source is a shrunken copy of an upright picture of these sides, to which the framings apply. It is
+// sharper than a camera's picture, so it is decoded more finely.
 void decoding_stand_in(decoding *self, const int original_sides[AXES]);
-
-// The source is sharper than a camera's picture, as text and shrunken photos are, so it is decoded more finely.
-void decoding_expect_sharpness(decoding *self);
 
 // Whether any rendition would take more than one frame.
 bool decoding_wants_motion(const decoding *self);

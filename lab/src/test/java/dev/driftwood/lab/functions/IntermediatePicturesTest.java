@@ -11,10 +11,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a thumbnail is made of while reuse is on, and what it loses by that. */
+/** What a thumbnail is made of while intermediates are on, and what it loses by that. */
 class IntermediatePicturesTest {
     private static final double MOST_LOST_DB = 0.35;
 
@@ -26,16 +25,17 @@ class IntermediatePicturesTest {
         direct = new Workbench(folder);
         reusing = direct.withReuse();
         Photos.write(direct.file("photo.jpg"), 1, 2 << 20);
-        direct.shell("cp photo.jpg unnamed; exiftool -q -n -Orientation=6 -o turned.jpg photo.jpg");
+        direct.shell("cp photo.jpg unnamed; heif-enc -q 60 -p preset=ultrafast photo.jpg -o photo.heic");
+        direct.shell("heif-convert photo.heic photo.png");
+        Photos.writeHeic(direct.file("turned.heic"), 1);
     }
 
     @ParameterizedTest
-    @CsvSource({"photo.jpg,160", "photo.jpg,350", "photo.jpg,1080", "unnamed,450", "unnamed,1920", "unnamed,2048"})
-    void itLosesLittleAtAnySizeThatItServes(String source, int side) {
-        assertThat(usesIntermediate(source, "'max_side': " + side)).isTrue();
+    @ValueSource(ints = {160, 350, 450, 1080, 1920, 2048})
+    void itLosesLittleAtAnySizeThatItServes(int side) {
+        assertThat(usesIntermediate("photo.heic", "'max_side': " + side)).isTrue();
 
-        assertThat(Psnr.toOriginal(direct.read("reusing.jpg"), direct.file("photo.jpg")))
-                .isGreaterThan(Psnr.toOriginal(direct.read("direct.jpg"), direct.file("photo.jpg")) - MOST_LOST_DB);
+        assertLosesLittleOf("photo.png");
     }
 
     @ParameterizedTest
@@ -46,7 +46,7 @@ class IntermediatePicturesTest {
                 "'max_side': 200, 'crop': [0.3, 0.1, 0, 0.2], 'rotate': 90"
             })
     void aFramingShowsTheSamePartAtTheSameSize(String options) {
-        assertThat(usesIntermediate("turned.jpg", options)).isTrue();
+        assertThat(usesIntermediate("turned.heic", options)).isTrue();
 
         assertThat(direct.ffprobe("reusing.jpg", "stream=width,height"))
                 .isEqualTo(direct.ffprobe("direct.jpg", "stream=width,height"));
@@ -59,12 +59,29 @@ class IntermediatePicturesTest {
             strings = {
                 "'max_side': 320, 'direct': true",
                 "'max_side': 320, 'quality': 95",
-                "'max_side': 1100",
-                "'height': 1000",
-                "'max_side': 320, 'crop': [0.4, 0.4, 0.4, 0.4]"
+                "'max_side': 1950",
+                "'height': 1500",
+                "'max_side': 320, 'crop': [0.45, 0.45, 0.45, 0.45]"
             })
     void whatNeedsMoreDetailIsMadeOfTheSource(String options) {
-        assertThat(usesIntermediate("photo.jpg", options)).isFalse();
+        assertThat(usesIntermediate("photo.heic", options)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"photo.jpg", "unnamed"})
+    void soIsAJpegWhateverItsName(String source) {
+        assertThat(usesIntermediate(source, "'max_side': 320")).isFalse();
+    }
+
+    @Test
+    void aPhotoWithSomeHardEdgesIsNotTakenForText() {
+        direct.shell("seq 1000 1299 | xargs -n 50 >caption");
+        direct.ffmpeg("-i photo.png -vf " + drawText("caption") + ":box=1 -c:v mjpeg -q:v 1 captioned.jpg");
+        direct.shell("heif-enc -q 60 -p preset=ultrafast captioned.jpg -o captioned.heic");
+        direct.shell("heif-convert captioned.heic captioned.png");
+
+        assertThat(usesIntermediate("captioned.heic", "'max_side': 1080")).isTrue();
+        assertLosesLittleOf("captioned.png");
     }
 
     @Test
@@ -81,23 +98,32 @@ class IntermediatePicturesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {320, 1080})
-    void aJpegOfTextLosesNoMoreThanAPhoto(int side) {
+    void aPictureOfTextLosesNoMoreThanAPhoto(int side) {
         direct.shell("seq 1000 5000 | xargs -n 50 >text");
-        direct.ffmpeg("-f lavfi -i color=white:s=2880x1200,format=rgb24 -frames:v 1 -q:v 2 -vf drawtext=textfile=text"
-                + ":fontsize=26:fontfile=/usr/share/fonts/truetype/dejavu/DejaVuSans-Bold.ttf screenshot.jpg");
-        var _ = usesIntermediate("screenshot.jpg", "'max_side': " + side);
+        direct.ffmpeg("-f lavfi -i color=white:s=2880x1200,format=rgb24 -frames:v 1 -vf " + drawText("text")
+                + " screenshot.tif");
+        var _ = usesIntermediate("screenshot.tif", "'max_side': " + side);
 
-        Path original = direct.file("screenshot.jpg");
+        assertThat(direct.read("screenshot.tif")).hasSizeGreaterThan(512 << 10);
+        assertLosesLittleOf("screenshot.tif");
+    }
+
+    private static String drawText(String file) {
+        return "drawtext=fontsize=26:fontfile=/usr/share/fonts/truetype/dejavu/DejaVuSans-Bold.ttf:textfile=" + file;
+    }
+
+    private static void assertLosesLittleOf(String source) {
+        Path original = direct.file(source);
         assertThat(Psnr.toOriginal(direct.read("reusing.jpg"), original))
                 .isGreaterThan(Psnr.toOriginal(direct.read("direct.jpg"), original) - MOST_LOST_DB);
     }
 
     @Test
     void aDamagedPhotoFailsAsItDoesWithoutReuse() {
-        direct.derive("photo.jpg", "cut.jpg", bytes -> Arrays.copyOf(bytes, bytes.length / 2));
+        direct.derive("photo.heic", "cut.heic", bytes -> Arrays.copyOf(bytes, bytes.length / 2));
 
-        reusing.run("thumbnail", "'source': 'b/cut.jpg', 'output': 'b/x.jpg', 'max_side': 320")
-                .assertFailedWithoutWriting("bad_media", "b/cut.jpg");
+        reusing.run("thumbnail", "'source': 'b/cut.heic', 'output': 'b/x.jpg', 'max_side': 320")
+                .assertFailedWithoutWriting("bad_media", "b/cut.heic");
     }
 
     /** Makes the thumbnail in both ways, and says whether their bytes differ. */

@@ -85,14 +85,14 @@ class ShippedFunctionsOnAClusterTest {
 
     @Test
     void aPhotoIsDecodedOnceForAllItsThumbnailsAndSheets(@TempDir Path folder) {
-        Photos.write(folder.resolve("once.jpg"), 1, 2 << 20);
-        client.put("out/once.jpg", Folders.readBytes(folder.resolve("once.jpg")))
+        Photos.writeHeic(folder.resolve("once.heic"), 1);
+        client.put("out/once.heic", Folders.readBytes(folder.resolve("once.heic")))
                 .orThrow();
-        client.put("out/once.json", "[\"out/once.jpg\"]").orThrow();
+        client.put("out/once.json", "[\"out/once.heic\"]").orThrow();
         List<Path> before = renditionFiles();
 
-        succeed("thumbnail", Map.of("source", "out/once.jpg", "output", "out/a.jpg", "max_side", 100));
-        succeed("thumbnail", Map.of("source", "out/once.jpg", "output", "out/b.webp", "width", 700));
+        succeed("thumbnail", Map.of("source", "out/once.heic", "output", "out/a.jpg", "max_side", 100));
+        succeed("thumbnail", Map.of("source", "out/once.heic", "output", "out/b.webp", "width", 700));
         succeed("contact_sheet", Map.of("source", "out/once.json", "output", "out/c.jpg", "max_side", 64));
 
         // A sweep may meanwhile delete the files of sources that other tests have replaced.
