@@ -35,15 +35,26 @@ The rule of journal 2081 takes a picture for text if over 1% of its samples are 
 `reuse` switched both shared computing and intermediates, so the benchmark of intermediates could be flattered by shared calls, and an operator could not have one without the other.
 The new setting follows `reuse` unless it is given, so no configuration changes its meaning.
 
+## What was built, and what each gained
+
+These too are of the native build on the busy machine. The mean call of a mix was not measured, and neither was the sandbox.
+
+| Change | Gain | Loss |
+|---|---|---|
+| A stream's own scaling lists | No real file with them was at hand. A trial took an iPhone 15 Pro's from 223 ms to 93 | None. A weight that would overflow 16 bits at its QP goes to FFmpeg |
+| No loop filters for a lossy result of the usual quality, under the old limit on QP | Two iPhones' at 2,560 pixels: 251 ms to 102, and 437 to 168, as the least of three | 0.01 dB |
+| Averaging tiles while they stay three times as fine as the result | Instructions at 320 pixels: 0.96 for the generated HEIC, and 0.92 for an iPhone's | 0.03 dB at 160 |
+| The same, before tone mapping | The HLG photo, in single runs: 2,124 ms to 502 at 160, 1,369 to 853 at 640, and nothing at 2,048 | 50 dB beside the old result |
+| No intermediate of a JPEG, and text from 3% | Not measured. By a model, a JPEG's cost 1.15 to 1.54 times direct calls on a cold tail | A popular JPEG costs about 1.4 times what it did |
+
+Spreading the scaling lists for every tile cost an iPhone's photo 2% more instructions, so they are spread only when they change. A picture whose sides or crop do not divide by four is not averaged, since padding would bleed in.
+
 ## What to do next
 
-None of this is built, and the gains are estimates.
-
-1. **Read a stream's own scaling lists** in `media/hevc`, for each plane, and decline only a weight that overflows 16 bits at its QP. x265 writes such streams with `scaling-list=FILE`, so `HevcStillTest` can cover them.
-2. **Skip the loop filters at every scale** under the present limit on QP, unless the result is a PNG or above the usual quality. That removes the step at 2,560 pixels.
-3. **Average each tile** by powers of two while it stays three times as fine as the result, deep ones before they are tone-mapped. Do so only where the sides and the clean aperture divide evenly, or padding bleeds in.
-4. **Make no intermediate of a JPEG,** and take 3% for text. A changed grade needs a new number, since one release's `contact_sheet` may open another's.
-5. **Give WebP and AVIF the planes,** as JPEG has them, which saves two conversions and half of the resizing.
+1. Vectorise `tile_deep_row` and tone mapping, which are over half of a large HDR result.
+2. Give WebP and AVIF the planes, as JPEG has them, and libaom vector kernels.
+3. Average pictures of odd sizes too, by repeating their last samples.
+4. Make a HEIC's intermediate in the invocation that first reads it. It is still a second invocation.
 
 A first read that makes an intermediate must encode and decode it too, or its result would depend on the cache. An iPhone's HEIC at 2,048 pixels cost 0.9 to 1.6 times one at 160 in these noisy runs, before any second decoding,
 so for small results 1.2 times a direct call is doubtful, even within one invocation.

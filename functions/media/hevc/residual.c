@@ -17,7 +17,8 @@ static struct {
   uint8_t step_of_lane[4][GROUP];               // By scan, and by the place in a group of `hevc_coefficients`.
   uint64_t ranks[256];                          // For each set bit of a byte, how many are set above it.
   uint16_t weights[4][4][64][GROUP];            // The scaling lists, by plane, size and cell.
-  uint8_t largest_weights[4][4];
+  uint8_t largest_weights[4][4];                // Zero until they have been spread.
+  hevc_scaling_list spread_lists[4][4];         // The tiles of a photo have the same ones.
   uint8_t low_bytes[GROUP], high_bytes[GROUP];  // What escape codes add to the levels of a group.
   uint32_t least_mask_that_hides;  // A sign is hidden if the first and last levels are four or more steps apart.
   bool has_scaling_lists;
@@ -232,6 +233,8 @@ INLINE uint64_t read_residual(int log, int plane, hevc_scan scan, int qp) {
 
 static void spread_weights(int plane, int size, const hevc_scaling_list *list) {
   int side = 4 << size, coarseness = most(size - 1, 0), largest = 0;
+  if (tables.largest_weights[plane][size] > 0 && memcmp(&tables.spread_lists[plane][size], list, sizeof *list) == 0) return;
+  tables.spread_lists[plane][size] = *list;
   ROLLED (int i = 0; i < side * side; i++) {
     int x = i >> (size + 2), y = i & (side - 1), column = x >> coarseness, row = y >> coarseness;
     int weight = size == 0 ? FLAT_WEIGHT : DEFAULT_WEIGHTS[row][column];
