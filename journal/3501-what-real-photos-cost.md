@@ -45,7 +45,9 @@ These too are of the native build on the busy machine. The mean call of a mix wa
 | No loop filters for a lossy result of the usual quality, under the old limit on QP | Two iPhones' at 2,560 pixels: 251 ms to 102, and 437 to 168, as the least of three | 0.01 dB |
 | Averaging tiles while they stay three times as fine as the result | Instructions at 320 pixels: 0.96 for the generated HEIC, and 0.92 for an iPhone's | 0.03 dB at 160 |
 | The same, before tone mapping | The HLG photo, in single runs: 2,124 ms to 502 at 160, 1,369 to 853 at 640, and nothing at 2,048 | 50 dB beside the old result |
-| No intermediate of a JPEG, and text from 3% | Not measured. By a model, a JPEG's cost 1.15 to 1.54 times direct calls on a cold tail | A popular JPEG costs about 1.4 times what it did |
+| No intermediate of a JPEG | Not measured. By a model, a JPEG's cost 1.15 to 1.54 times direct calls on a cold tail | A popular JPEG costs about 1.4 times what it did |
+
+I meant to raise the limit for text to 3%, but a captioned photo under that lost 0.9 dB, so it stays at 1%. A picture that is taken for text is now decoded as a direct call decodes it, and no more finely.
 
 Spreading the scaling lists for every tile cost an iPhone's photo 2% more instructions, so they are spread only when they change. A picture whose sides or crop do not divide by four is not averaged, since padding would bleed in.
 

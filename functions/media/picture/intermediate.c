@@ -29,9 +29,9 @@ static bool is_a_drawing(const reader *source, const picture_info *info) {
   return strcmp(info->format, "png") == 0 && source->size < (int64_t)info->width * info->height;
 }
 
-// Text in any other format shows only once it is decoded. Sharp photos have under half as many such steps, and pages five times as many.
+// Text in any other format shows only once it is decoded. Few photos have as many such steps.
 static bool has_hard_edges(const picture *shrunken) {
-  enum { HARD_STEP = 128, MOST_PERCENT = 3 };
+  enum { HARD_STEP = 128, MOST_PERCENT = 1 };
   const uint8_t *samples = shrunken->pixels;
   size_t count = picture_stride(shrunken) * shrunken->height, apart = 2 * shrunken->layout, steps = 0;
   for (size_t i = apart; i < count; i++) steps += abs(samples[i] - samples[i - apart]) > HARD_STEP;

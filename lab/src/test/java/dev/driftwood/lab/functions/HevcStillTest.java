@@ -56,7 +56,7 @@ class HevcStillTest {
         }
     }
 
-    /** Each list is new, or the one before it, which the encoder then only refers to. */
+    /** Each list is new, or the one before it, which x265 then refers to. At 32 it gets that reference wrong. */
     private static String ownScalingLists(Random random, String file) {
         var text = new StringBuilder();
         for (int side = 4; side <= 32; side *= 2) {
@@ -64,7 +64,7 @@ class HevcStillTest {
             int corner = 0;
             for (String kind : List.of("INTRA", "INTER")) {
                 for (String plane : side == 32 ? List.of("LUMA") : List.of("LUMA", "CHROMAU", "CHROMAV")) {
-                    if (weights.isEmpty() || random.nextBoolean()) {
+                    if (weights.isEmpty() || random.nextBoolean() || side == 32) {
                         weights = random.ints(side == 4 ? 16 : 64, 8, 72)
                                 .mapToObj(weight -> weight + ",")
                                 .collect(Collectors.joining());
