@@ -1,43 +1,72 @@
-# A shard's holders are each other's witnesses
+# A shard's holders cannot be each other's witnesses
+
+**The rule was built in a07e5c1f, and removed again, because it loses a write that rounds keep.** That commit has the code, a model, a simulation and the tests.
 
 ## The problem
 
-Each log entry made two rounds of witnesses, the leader's and one follower's. That is four requests and four syncs beyond Raft's own, and six from 19 nodes. [1704](1704-what-ratis-costs.md) had refused to
-count three logs in place of them, because two old disks then lose a write.
+Each log entry makes two rounds of witnesses, the leader's and one follower's. That is four requests and four syncs beyond Raft's own, and six from 19 nodes.
 
 ## The rule
 
-The leader sends an entry to both followers, and counts it once all three have synced it. Raft alone then protects it from one old disk. Against two, the other holders' logs stand for two records of a write
-quorum: a rebooted replica is told how far they reach. If a follower is 25 ms late, the entry gets today's rounds, and so does its group for a second. `HoldersAsWitnesses` has the argument.
+The leader sent an entry to both followers, and counted it once all three had synced it. The other holders' logs stood for two records of a write quorum: a rebooted replica was told how far they reached.
+From 19 nodes each follower also told one witness. If a follower was 25 ms late, the entry got rounds, and so did its group for a second.
 
-## What was wrong with the first rules
+## The counterexample
 
-| Rule | What loses a write, or else is wrong | Found by |
+Five nodes save a write, and lose power before the next round. Both followers' logs lose their last entry, as on disks that confirm a sync too early. The leader boots later than the others. The followers elect one of themselves, and the write
+stays lost when the leader returns. An independent check on real nodes lost it four times of four, and kept it four times of four with rounds.
+
+**The mistake was in what the model compared.** It took a lost end of a log for an image of the whole disk, and allowed rounds their worst choice of witnesses. By that measure the two rules were equal. But a witness's record is
+another file, and it survives when only the log does not. The same power cut strikes every log's end at once, so two such faults are far likelier than two images. The case was seen while the rule was designed, and was written down as
+a shift within the stated limit. It should have stopped the rule. The simulation left it out for the same reason.
+
+With that fault added by itself, the model gives the fewest silent nodes with which two lost ends lose a write. Rounds lose it only if a whole write quorum is silent.
+
+| Witnesses that each follower also tells | Requests an entry | 4 to 18 nodes | 19 nodes | More, where peers are not witnesses |
+|---|---|---|---|---|
+| None | 0 | 1 | 1 | 1 |
+| One | 2 | Never | 2 | 2 |
+| Two | 4 | Never | Never | 3 |
+| Three | 6, as with rounds | Never | Never | Never |
+
+So one further witness mends clusters of up to 18 nodes, and real nodes then kept the write four times of four. It does not mend large ones, which were the aim: there the leader and one witness need only boot late.
+Only six requests close that, which is what rounds cost. The other way is for a rebooted replica to wait for a silent peer whenever any witness is silent too, and then a cluster no longer starts without two nodes.
+
+## Other faults of the first rules
+
+Any later attempt must cover these too.
+
+| Rule | What is wrong | Found by |
 |---|---|---|
 | Three syncs are enough | Two holders restart on old disks, with the third up and answering | Known, and the model |
-| A rebooted replica asks its peers' logs | Two are restored without a reboot, and ask nobody. So the entry goes into the boot record too | Reading |
-| The same | After a power cut the third answers before it has opened its logs. It now answers only afterwards | Reading |
-| The same | The leader is restored without a reboot, and its followers on copies. It used to know that it was old, since it had lost their records, and now clears them. So it tells of its boot record too | The model |
-| The same | A leader is resumed from a snapshot of its memory, less than a second old. No witness knows a later round. It makes another entry at the same index, and followers take that for a repeat. **One fault, with nobody silent.** Followers now compare repeated entries, and a leader retires if one has more of its term than it has | Reading |
-| From 19 nodes, the leader tells one more node, named in the group's configuration | It needs a new kind of member, with its own changes. If it is one of the leader's own witnesses instead, two followers' images never ask it. So each follower tells one of its own, which costs one request more | The model |
-| From 19 nodes, a copy needs one peer that is no copy | A copy and an image clear each other, with two nodes silent, where a write quorum of three would have waited. A copy now needs all its peers | The model |
+| A rebooted replica asks its peers' logs | Two are restored without a reboot, and ask nobody. The entry must go into the boot record too | Reading |
+| The same | After a power cut the third answers before it has opened its logs | Reading |
+| The same | The leader is restored without a reboot, and its followers on copies. With rounds it knows that it is old, since it has lost their records. Without, it clears them | The model |
+| The same | A leader is resumed from a snapshot of its memory, less than a second old. No witness knows a later round. It makes another entry at the same index, and followers take that for a repeat. That is one fault, with nobody silent | Reading |
+| The same | A holder tells a rebooted peer of an entry that only it has, and fails. The other two cannot tell that from a saved entry which both have lost, and wait. No rule with one phase avoids this | Reading, and the model |
+| The leader tells one of its own witnesses | Two followers' images never ask it | The model |
+| From 19 nodes, a copy needs one peer that is no copy | A copy and an image clear each other, with two nodes silent. A copy needs all its peers | The model |
 
-## The proof, and what it does not say
+## What it gained
 
-`HoldersModelTest` tries every fate of every node and every set of silent nodes, for five shapes of quorum, in two seconds. Faults that lose a write under the new rule also lose one under rounds, **with some choice of
-witnesses.** Nine broken rules each fail that. `MachineSimulationTest` runs the real protocol on 3 to 24 nodes with slow followers, moves, reboots and two old disks. It passed 6,000 seeds, and catches four flaws. Two earlier seeds
-failed, 1350 and 2556. Both lost an entry that two of three nodes had saved by rounds before both were restored, which is the old limit, and the check now leaves that out. Neither test has Raft's elections or snapshots of memory.
-`WitnessedAcknowledgementsTest` covers those on real nodes.
+Puts of 10 KB went to six nodes on four cores of a busy machine, with the quick compiler only. The rule was switched on one running cluster, in two turns of 3 s each. Every output was read back, and none was wrong.
 
-No rule that tells other nodes can keep the same writes in every single history. What changes is which faults coincide. Up to 18 nodes, a write was lost if a holder and one of its two quickest witnesses went back, and the rest who knew were
-silent. Now, for about a second until the next round, it is lost if two holders go back and the third is silent. A log that loses its synced end in a power cut counts as going back, where before a witness's record had to be lost too.
-From 19 nodes a further witness must be silent as well.
+| Puts a second on each node | | CPU, ms | Median, ms | p99, ms | Requests | To witnesses |
+|---|---|---|---|---|---|---|
+| 10 | Rounds | 25.1, 22.6 | 13.7, 14.4 | 64, 37 | 8.6, 8.5 | 4.3, 4.3 |
+| | Holders | 19.8, 21.5 | 10.5, 11.4 | 44, 50 | 4.9, 5.2 | 0.2, 0.2 |
+| 40 | Rounds | 14.6, 14.1 | 42, 49 | 157, 133 | 5.4, 5.2 | 3.2, 3.1 |
+| | Holders | 13.4, 13.6 | 17, 29 | 81, 196 | 3.4, 3.7 | 0.3, 0.8 |
 
-A majority waits in two new cases, and the model finds no others:
+On 19 cold nodes, at 1.5 puts a second each, a put made 10.5 requests to witnesses with rounds, and 5.7 and 7.3 with holders. The idle cluster made 4.7 in the same time. Calls, syncs, slow disks and failover were not measured.
 
-- A holder tells a rebooted peer of an entry that only it has, and fails before passing it on. To the other two that looks like a saved entry which both have lost. `revive` now sees such a wait, and ends it.
-- From 19 nodes, a node on a copied folder has a silent peer.
+## The choice
 
-A node that is starting also answers others' checks later, by the time that it takes to open its replicas.
+Rounds stay. The mended rule would keep about half of that gain, only below 19 nodes, and at the price of a new wait and some 400 lines.
 
-No stored format changes. The boot record holds the same message, and a folder of an earlier release has only entries that rounds have covered.
+## What to do next
+
+- Share rounds sooner. A round's cost is for the node and not for the entry, and [today](1861-busy-cores-share-rounds.md) only full cores wait for company. That changes no rule.
+- Find out why the median fell by more at 40 puts a second than a round takes. A guess is that no entry waited for the one follower that had been chosen.
+- `revive` does not see the entry that witnesses say a replica has lost, so it takes such a shard for one that can elect a leader, and leaves it waiting. a07e5c1f mended that in `StoredCopies`. With rounds it needs a lost end of a log and
+  the loss of the only other holder of that entry. That case was only read, and needs a test.

@@ -223,7 +223,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [1923](1923-what-grew-with-the-members.md) | What grew with the members | |
 | [2040](2040-two-slow-disks.md) | Two slow disks hold up only their own shards | |
 | [2041](2041-where-a-trivial-call-waits.md) | Where a trivial call waits on small, busy nodes | |
-| [3400](3400-holders-are-each-others-witnesses.md) | A shard's holders are each other's witnesses | |
+| [3400](3400-holders-are-each-others-witnesses.md) | A shard's holders cannot be each other's witnesses | |
 | [3401](3401-ratis-stays.md) | Ratis stays, again | |
 | [3480](3480-one-table-of-peers.md) | One table of peers | |
 

@@ -169,7 +169,6 @@ class WitnessProtocolTest {
 
     @Test
     void aWitnessThatHasAnsweredACopyOnAnotherMachineRefusesTheFirstMachine() {
-        protocol.answerWithoutLogs();
         NodeId subject = aPeerOtherThan(List.of());
         var first = Testimony.newBuilder().setSubject(subject.toString()).setGeneration(1);
         assertThat(isRefused(first.setCounter(1))).isFalse();
@@ -181,7 +180,6 @@ class WitnessProtocolTest {
 
     @Test
     void aWitnessKeepsTheStrongestPromiseThatItHasHeard() {
-        protocol.answerWithoutLogs();
         NodeId subject = aPeerOtherThan(List.of());
         var testimony = Testimony.newBuilder().setSubject(subject.toString()).addReplicas(acknowledged(7));
         assertThat(isRefused(testimony.setProcess(1).setCounter(1))).isFalse();
@@ -676,7 +674,6 @@ class WitnessProtocolTest {
 
     @Test
     void aWitnessJudgesARenewalWithoutASyncAndRefusesItOnceACopyHasAsked() {
-        protocol.answerWithoutLogs();
         NodeId subject = aPeerOtherThan(List.of());
         var testimony = Testimony.newBuilder()
                 .setSubject(subject.toString())
@@ -695,63 +692,6 @@ class WitnessProtocolTest {
         assertThat(replies)
                 .extracting(reply -> reply.orElseThrow().getIsOldCopy())
                 .containsExactly(false, true);
-    }
-
-    @Test
-    void aHolderAnswersARebootedPeerOnlyOnceItCanTellOfItsLog() {
-        NodeId peer = aPeerOtherThan(List.of());
-        assertThat(recall(protocol, peer, 0)).isEmpty();
-
-        protocol.startAfterRestart(List.of(replicaWithVoters(node.self(), peer, nodeId(59)).toBuilder()
-                .setLastTerm(1)
-                .setLastIndex(7)
-                .build()));
-
-        assertThat(recall(protocol, peer, 0).orElseThrow().getHeldAsWitnessList())
-                .extracting(LogPosition::heldBy)
-                .containsExactly(new LogPosition(1, 7));
-    }
-
-    @Test
-    void aHolderWhoseLogWentBackWithoutARebootStillTellsOfWhatItHeld() {
-        List<NodeId> witnesses = startAndChooseWitnesses();
-        protocol.promise(acknowledged(6));
-        node.runFor(SYNC);
-        assertThat(protocol.promiseAsHolder(acknowledged(7), Set.copyOf(witnesses.subList(0, 2)), true))
-                .isCompletedWithValue(true);
-
-        WitnessProtocol restarted = restart(List.of(acknowledged(6)));
-
-        assertThat(recall(restarted, witnesses.getFirst(), 0).orElseThrow().getHeldAsWitnessList())
-                .extracting(LogPosition::heldBy)
-                .containsExactly(new LogPosition(1, 7));
-    }
-
-    @Test
-    void aFollowerInALargeClusterTellsOneWitnessThatIsNoHolder() {
-        Set<NodeId> peers = Set.copyOf(startAndChooseWitnesses().subList(0, 2));
-        node.lastTold.clear();
-
-        var counts = protocol.promiseAsHolder(acknowledged(7), peers, false);
-
-        assertThat(counts).isNotDone();
-        assertThat(node.lastTold.keySet()).hasSize(1).doesNotContainAnyElementsOf(peers);
-        assertThat(node.lastTestimony.getReplicasList()).containsExactly(acknowledged(7));
-        node.runFor(node.timeToAnswer);
-        assertThat(counts).isCompletedWithValue(true);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void inALargeClusterOnlyACopyWaitsForAPeerThatIsNoWitness(boolean isCopy) {
-        NodeId peer = aPeerOtherThan(startAndChooseWitnesses());
-        node.isReachable = Predicate.not(peer::equals);
-        node.isCopy = isCopy;
-
-        WitnessProtocol rebooted = reboot(node.replicas);
-        node.runFor(A_WHILE.multipliedBy(3));
-
-        assertThat(rebooted.isCleared()).isEqualTo(!isCopy);
     }
 
     @Test
@@ -924,7 +864,6 @@ class WitnessProtocolTest {
         List<Progress> replicas = List.of(PromiseVerifier.none(1));
         List<Progress> remembered = List.of();
         boolean arePeersUnsure;
-        boolean isCopy;
         boolean answersOnlyRenewals;
         Testimony lastTestimony = Testimony.getDefaultInstance();
         Optional<byte[]> bootFile = Optional.empty();
@@ -1019,11 +958,6 @@ class WitnessProtocolTest {
         @Override
         public List<Address> seeds() {
             return List.of();
-        }
-
-        @Override
-        public boolean isCopy(String file, long birthmark) {
-            return isCopy;
         }
 
         @Override

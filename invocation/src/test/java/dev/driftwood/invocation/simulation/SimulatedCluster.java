@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,8 +46,6 @@ final class SimulatedCluster {
     final Map<SimulatedMachine, List<SimulatedMachine>> cuts = new HashMap<>();
 
     final Sabotage sabotage;
-
-    UnaryOperator<Recollection> tampering = UnaryOperator.identity();
 
     private final Timeline time;
     private final Random random;
@@ -160,7 +157,7 @@ final class SimulatedCluster {
                 ? Optional.of(Recollection.newBuilder()
                         .setNode(machineAt(from).id().toString())
                         .build())
-                : answer.map(tampering);
+                : answer;
     }
 
     private void checkNotSilenced(SimulatedMachine machine) {

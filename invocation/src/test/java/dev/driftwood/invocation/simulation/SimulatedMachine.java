@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,20 +51,12 @@ final class SimulatedMachine {
         POWERED_OFF
     }
 
-    record Disk(
-            Map<String, byte[]> files,
-            int entries,
-            Optional<Progress> shardLog,
-            ClusterMap map,
-            Optional<ByteString> bootFile) {}
+    record Disk(Map<String, byte[]> files, int entries, ClusterMap map, Optional<ByteString> bootFile) {}
 
     Member member;
     State state = State.KILLED;
     Duration longestSync = USUAL_SYNC;
     WitnessExpectations expectations = new WitnessExpectations();
-
-    /** Its replica of the one shard whose log {@link RestoredHolders} writes. */
-    Optional<Progress> shardLog = Optional.empty();
 
     private final SimulatedCluster cluster;
     private final Timeline time;
@@ -167,13 +158,12 @@ final class SimulatedMachine {
     }
 
     Disk copyDisk() {
-        return new Disk(Map.copyOf(files), entries, shardLog, map, bootFile);
+        return new Disk(Map.copyOf(files), entries, map, bootFile);
     }
 
     void restore(Disk copy) {
         hasForgotten = counted > copy.entries();
         entries = copy.entries();
-        shardLog = copy.shardLog();
         if (cluster.sabotage == Sabotage.KEEP_THE_BOOT_RECORD_ON_THE_DISK) {
             bootFile = copy.bootFile();
         }
@@ -249,12 +239,11 @@ final class SimulatedMachine {
         @Override
         public List<Progress> replicas() {
             int last = entries - 1;
-            Progress others = Progress.newBuilder()
+            return List.of(Progress.newBuilder()
                     .setAcknowledged(last)
                     .setCommitted(-1)
                     .setLastIndex(last)
-                    .build();
-            return Stream.concat(Stream.of(others), shardLog.stream()).toList();
+                    .build());
         }
 
         @Override
@@ -266,7 +255,6 @@ final class SimulatedMachine {
             files = new HashMap<>();
             bootFile = Optional.empty();
             entries = 0;
-            shardLog = Optional.empty();
             counted = 0;
             hasForgotten = false;
             wasRestored = false;

@@ -13,7 +13,6 @@ import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
 import dev.driftwood.replication.wire.Rest;
-import dev.driftwood.replication.witness.LogPosition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -51,8 +50,6 @@ final class FollowerTracker {
     /** The voter that the group does without while it saves CPU. The first to ask is it. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
 
-    private final AllHoldersCommit allHolders = new AllHoldersCommit(MonotonicClock.SYSTEM);
-
     private volatile Duration roundGap = Duration.ZERO;
 
     FollowerTracker(ReplicaHost host, ReplicaDatabase state) {
@@ -68,7 +65,6 @@ final class FollowerTracker {
         headrooms.keySet().retainAll(followers.keySet());
         failedLastCall.retainAll(state.context().roster().voters());
         spare.set(null);
-        allHolders.end();
         NodeId node = RatisConversions.node(info.getId());
         var follower =
                 FollowerProgressPatch.of(division, leader, info, new Place(node, division), MonotonicClock.SYSTEM);
@@ -84,44 +80,8 @@ final class FollowerTracker {
         return Optional.ofNullable(followers.get(node)).filter(follower -> !follower.dismissIfGone());
     }
 
-    /** Decides how the next entry is witnessed. Rounds that wait for company cost less than an append to the spare. */
-    void beginEntry(RaftServer.Division division, Duration gap) {
-        Set<NodeId> voters = state.context().roster().voters();
-        var last = new LogPosition(
-                division.getInfo().getCurrentTerm(), state.applied().getIndex());
-        boolean waitsForAll = gap.isZero()
-                && voters.size() == 3
-                && voters.contains(host.self())
-                && allHolders.mayTry()
-                && state.applied().getTerm() == last.term()
-                && hasSettledMembers(division)
-                && voters.stream().allMatch(voter -> voter.equals(host.self()) || isPrompt(voter, last));
-        allHolders.begin(waitsForAll ? voters : Set.of());
+    void allowRoundGap(Duration gap) {
         roundGap = gap;
-    }
-
-    void endEntry() {
-        allHolders.end();
-        roundGap = Duration.ZERO;
-    }
-
-    private boolean isPrompt(NodeId voter, LogPosition last) {
-        return (allHolders.hasSynced(voter, last) || keepsUp(voter, last.index()))
-                && !isSilent(voter)
-                && !isFull(voter)
-                && !failedLastCall.contains(voter)
-                && !host.liveness().isStarved(voter)
-                && host.transport().slowSyncTime(voter).isZero();
-    }
-
-    /** The three holders that must all sync the entry in flight. Empty if it needs rounds. */
-    Set<NodeId> allHolders(RaftServer.Division division) {
-        return hasSettledMembers(division) ? allHolders.holders() : Set.of();
-    }
-
-    /** See {@link AllHoldersCommit#awaitBoth}. */
-    boolean awaitBoth(NodeId follower, Set<NodeId> both, LogPosition entry) {
-        return allHolders.awaitBoth(follower, both, entry);
     }
 
     /** The {@link BatchingPolicy#roundGap} that the entry in flight allows. */
@@ -360,7 +320,6 @@ final class FollowerTracker {
         public boolean mayLag() {
             var roster = state.context().roster();
             return hasSettledMembers(division)
-                    && allHolders.holders().isEmpty()
                     && roster.voters().size() > roster.majority()
                     && roster.voters().contains(node)
                     && node.equals(spare.updateAndGet(chosen -> chosen == null ? node : chosen));

@@ -19,13 +19,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -38,7 +36,6 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
@@ -94,21 +91,21 @@ final class InboundRaftGate {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
-        Optional<? extends MessageLite> reply = switch (request.getKind()) {
-            case APPEND ->
-                append(
-                        fitting(takeable(AppendEntriesRequestProto.parseFrom(body)), request.getSettlesDoubt()),
-                        request,
-                        deadline);
-            case VOTE -> Optional.of(vote(RequestVoteRequestProto.parseFrom(body), deadline));
-            case TAKE_OVER -> Optional.of(takeOver(StartLeaderElectionRequestProto.parseFrom(body)));
-            case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
-        };
         return voteGuard
                 .enclose(
                         request.getKind(),
-                        reply.isPresent() ? reply.get() : AppendEntriesReplyProto.getDefaultInstance())
-                .setContradicts(reply.isEmpty())
+                        switch (request.getKind()) {
+                            case APPEND ->
+                                append(
+                                        fitting(
+                                                takeable(AppendEntriesRequestProto.parseFrom(body)),
+                                                request.getSettlesDoubt()),
+                                        roundGapFor(request),
+                                        deadline);
+                            case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
+                            case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
+                            case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
+                        })
                 .build();
     }
 
@@ -167,8 +164,6 @@ final class InboundRaftGate {
                     && info.getCurrentTerm() == rest.getTerm()
                     && RatisConversions.peerId(leader).equals(info.getLeaderId())
                     && division.getRaftLog().getLastCommittedIndex() == rest.getIndex()
-                    // A longer log shows that the leader has gone back in time, which a heartbeat's reply tells it.
-                    && division.getRaftLog().getFlushIndex() <= rest.getIndex()
                     && IdleWakeUpPatch.restartElectionTimer(division, Duration.ofMillis(rest.getSleepMillis()));
         } finally {
             gate.unlock();
@@ -218,9 +213,8 @@ final class InboundRaftGate {
                 Math.min(append.getRoundGapMillis(), host.batching().roundGap().toMillis()));
     }
 
-    /** Empty if the request contradicts an earlier one. */
-    private Optional<AppendEntriesReplyProto> append(
-            AppendEntriesRequestProto request, Envelope envelope, Deadline deadline) throws Refused {
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Duration roundGap, Deadline deadline)
+            throws Refused {
         boolean hasEntries = request.getEntriesCount() > 0;
         if (request.getLeaderTerm() < voteGuard.lastDoubtfulTerm()) {
             throw new Refused("this replica may have voted in a later term");
@@ -228,10 +222,7 @@ final class InboundRaftGate {
         // A heartbeat's reply acknowledges earlier entries too.
         long reach = RatisConversions.lastIndexOf(request);
         var promise = new AtomicReference<Optional<Progress>>(Optional.empty());
-        Optional<AppendEntriesReplyProto> reply = alone(() -> {
-            if (appends.contradictsLog(request)) {
-                return Optional.empty();
-            }
+        AppendEntriesReplyProto reply = alone(() -> {
             pause.beginIfLeftAloneBy(request.getEntriesList());
             AppendEntriesReplyProto appended;
             try {
@@ -248,22 +239,14 @@ final class InboundRaftGate {
             if (appended.getResult() == AppendResult.SUCCESS) {
                 promise.set(voteGuard.acknowledge(request.getLeaderTerm(), reach, deadline));
             }
-            return Optional.of(appended);
+            return appended;
         });
         if (hasEntries) {
             nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
         }
-        Set<NodeId> holders =
-                envelope.getHoldersList().stream().map(NodeId::parse).collect(Collectors.toSet());
-        boolean acknowledges = reply.isPresent() && reply.get().getResult() == AppendResult.SUCCESS;
-        if (acknowledges
+        if (reply.getResult() == AppendResult.SUCCESS
                 ? !voteGuard.awaitMayAcknowledge(
-                        Objects.requireNonNull(promise.get()),
-                        request.getLeaderCommit(),
-                        holders,
-                        false,
-                        roundGapFor(envelope),
-                        deadline)
+                        Objects.requireNonNull(promise.get()), request.getLeaderCommit(), roundGap, deadline)
                 : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }

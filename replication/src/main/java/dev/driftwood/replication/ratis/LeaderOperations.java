@@ -176,7 +176,7 @@ public final class LeaderOperations {
      * @param roundGap see {@link BatchingPolicy#roundGap}
      */
     public CompletableFuture<List<Reply>> commit(Batch batch, Duration roundGap) {
-        followers.beginEntry(division, roundGap);
+        followers.allowRoundGap(roundGap);
         var proposed = new RatisStateMachine.Proposed(batch);
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
@@ -188,7 +188,7 @@ public final class LeaderOperations {
                 .build();
         // Straight to the division: the server would pass it through another thread first.
         return failureOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
-                .whenComplete((_, _) -> followers.endEntry())
+                .whenComplete((_, _) -> followers.allowRoundGap(Duration.ZERO))
                 .thenCompose(failure -> proposed.results.size() == batch.getCommandsCount()
                         ? CompletableFuture.completedFuture(proposed.results)
                         : CompletableFuture.failedFuture(fateOf(proposed, failure)));

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -97,22 +96,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 request.getEntriesCount() > 0 && committed < reach && followers.isBatching(follower.division());
         request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
 
-        Set<NodeId> holders = followers.allHolders(follower.division());
-        if (request.getEntriesCount() == 0 || reach <= original.getLeaderCommit() || !holders.contains(node)) {
-            holders = Set.of();
-        }
-        Envelope answer = append(node, follower, request.build(), holders);
+        Envelope answer = append(node, follower, request.build());
         var reply = AppendEntriesReplyProto.parseFrom(bodyOf(answer));
-        if (!holders.isEmpty()
-                && reply.getResult() == AppendResult.SUCCESS
-                && !followers.awaitBoth(
-                        node, standing().othersAmong(holders), new LogPosition(request.getLeaderTerm(), reach))) {
-            // The other follower is late, so this one and the leader need rounds after all.
-            holders = Set.of();
-            standing().beginTellingOfOwnLog(Duration.ZERO);
-            answer = append(node, follower, request.build(), holders);
-            reply = AppendEntriesReplyProto.parseFrom(bodyOf(answer));
-        }
         if (answer.getLacksState() && reply.getResult() != AppendResult.NOT_LEADER) {
             bringUpTo(
                     new LogPosition(
@@ -128,7 +113,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         // The leader's own log is the rest of the majority.
         long counted = reply.getResult() == AppendResult.SUCCESS ? reach : -1;
         if (reply.getResult() != AppendResult.NOT_LEADER) {
-            addOwnPart(follower, request.getLeaderTerm(), counted, counted < 0 ? Set.of() : holders);
+            addOwnPart(follower.inFlight(), request.getLeaderTerm(), counted);
         }
 
         if (reply.getResult() == AppendResult.SUCCESS) {
@@ -140,15 +125,12 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     }
 
     /** A call that has timed out is repeated, and is answered at once if the follower has done its part meanwhile. */
-    private Envelope append(
-            NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request, Set<NodeId> holders)
+    private Envelope append(NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request)
             throws IOException {
         Deadline deadline = Deadline.after(CALL_TIMEOUT);
         follower.inFlight().waitUntil(deadline);
         try {
-            Envelope answer = exchange(node, Envelope.Kind.APPEND, request, holders, deadline);
-            checkNotResumed(node, answer, follower.division(), request.getLeaderTerm());
-            return answer;
+            return exchange(node, Envelope.Kind.APPEND, request, deadline);
         } finally {
             if (!deadline.hasPassed()) {
                 follower.inFlight().noteEnded();
@@ -167,36 +149,11 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
-    /** Only this leader makes entries of its term. If it has forgotten one, its machine was resumed from a snapshot of its memory. */
-    private void checkNotResumed(NodeId node, Envelope answer, RaftServer.Division division, long term)
-            throws Undelivered {
-        Progress theirs = answer.getProgress();
-        // The log is read first, since it may get shorter once the replica has closed or left that term.
-        boolean isAhead = theirs.getLastTerm() == term
-                && theirs.getLastIndex() >= division.getRaftLog().getNextIndex()
-                && division.getInfo().isAlive()
-                && division.getInfo().getCurrentTerm() == term;
-        if (isAhead || answer.getContradicts()) {
-            host.identity()
-                    .retire("it went back in time. %s has entries of %s that it made, and has forgotten"
-                            .formatted(node, state.context().group()));
-            throw new Undelivered("this node has retired");
-        }
-    }
-
-    private void addOwnPart(FollowerProgressPatch follower, long term, long index, Set<NodeId> holders)
-            throws Undelivered {
-        AppendInFlight inFlight = follower.inFlight();
+    private void addOwnPart(AppendInFlight inFlight, long term, long index) throws Undelivered {
         Deadline deadline = Deadline.after(WitnessProtocol.LONGEST_ROUND);
         inFlight.waitUntil(deadline);
         boolean counts = standing()
-                .awaitMayAcknowledge(
-                        standing().acknowledge(term, index, deadline),
-                        follower.division().getRaftLog().getLastCommittedIndex(),
-                        holders,
-                        true,
-                        followers.roundGap(),
-                        deadline);
+                .awaitWitnessed(standing().acknowledge(term, index, deadline), followers.roundGap(), deadline);
         inFlight.noteEnded();
         inFlight.noteWhetherLeaderStalled(deadline.hasPassed());
         if (!counts) {
@@ -243,8 +200,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
 
     private RequestVoteReplyProto askForVote(NodeId voter, RequestVoteRequestProto request, Deadline deadline)
             throws IOException {
-        return RequestVoteReplyProto.parseFrom(
-                bodyOf(exchange(voter, Envelope.Kind.VOTE, request, Set.of(), deadline)));
+        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, deadline)));
     }
 
     @Override
@@ -252,7 +208,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             throws IOException {
         NodeId successor = recipient(request.getServerRequest());
         return StartLeaderElectionReplyProto.parseFrom(
-                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, Set.of(), Deadline.after(CALL_TIMEOUT))));
+                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, Deadline.after(CALL_TIMEOUT))));
     }
 
     /** Ratis means to send a file. What it needs to know is that the follower holds the entry that the file stands for. */
@@ -285,8 +241,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         return followers.enlist(division, leader, info).appender();
     }
 
-    private Envelope exchange(
-            NodeId peer, Envelope.Kind kind, MessageLite message, Set<NodeId> holders, Deadline deadline)
+    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Deadline deadline)
             throws IOException {
         VoteGuard own = standing();
         if (!own.isCleared()) {
@@ -294,7 +249,6 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         try {
             Envelope request = own.enclose(kind, message)
-                    .addAllHolders(holders.stream().map(NodeId::toString).toList())
                     .setFirstNeeded(followers.firstNeeded(true))
                     .setRoundGapMillis((int) followers.roundGap().toMillis())
                     .setIsCatchUp(message instanceof AppendEntriesRequestProto append && isCatchUp(peer, append))

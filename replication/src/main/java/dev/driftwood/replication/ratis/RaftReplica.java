@@ -139,7 +139,7 @@ public final class RaftReplica implements AutoCloseable {
         leadership = new LeaderOperations(folder.group(), division, applier, followers);
         soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard, folder.savedMark());
         LogSyncListenerPatch.afterEachSync(division.getRaftLog(), () -> {
-            if (info.isLeader() && followers.allHolders(division).isEmpty()) {
+            if (info.isLeader()) {
                 Thread.startVirtualThread(() -> voteGuard.beginTellingOfOwnLog(followers.roundGap()));
             }
         });

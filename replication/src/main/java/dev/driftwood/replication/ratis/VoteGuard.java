@@ -20,8 +20,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -211,40 +209,15 @@ public final class VoteGuard {
     }
 
     /**
-     * Waits until a replica may give its acknowledgement. One that covers only committed entries can count towards no majority,
+     * Waits until a follower may give its acknowledgement. One that covers only committed entries can count towards no majority,
      * since a witnessed one has them already. So it needs no round of its own, and the witnesses hear of it with the next.
      */
-    private boolean awaitMayAcknowledge(
-            Optional<Progress> promise, long committed, Duration roundGap, Deadline deadline) {
+    boolean awaitMayAcknowledge(Optional<Progress> promise, long committed, Duration roundGap, Deadline deadline) {
         if (promise.isEmpty() || promise.get().getAcknowledged() > committed) {
             return awaitWitnessed(promise, roundGap, deadline);
         }
         host.witnesses().tellLater(promise.get());
         return finishSavingVote() && host.witnesses().awaitVouchedFor();
-    }
-
-    /**
-     * The same for entries that count only once these three holders have all synced them, so that their logs stand for a round.
-     * With no holders, or if that cannot be, it waits for a round.
-     */
-    boolean awaitMayAcknowledge(
-            Optional<Progress> promise,
-            long committed,
-            Set<NodeId> holders,
-            boolean leads,
-            Duration roundGap,
-            Deadline deadline) {
-        boolean needsNoRound = promise.isPresent()
-                && holders.contains(host.self())
-                && finishSavingVote()
-                && host.witnesses()
-                        .awaitPromisedAsHolder(
-                                promise.get(), othersAmong(holders), leads, Deadline.after(AllHoldersCommit.PATIENCE));
-        return needsNoRound || awaitMayAcknowledge(promise, committed, roundGap, deadline);
-    }
-
-    Set<NodeId> othersAmong(Set<NodeId> holders) {
-        return holders.stream().filter(holder -> !holder.equals(host.self())).collect(Collectors.toSet());
     }
 
     /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */

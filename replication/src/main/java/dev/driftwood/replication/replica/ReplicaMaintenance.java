@@ -160,7 +160,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private void run() throws IOException, InterruptedException {
         while (!stopping && !openSaved()) {
-            host.witnesses().answerWithoutLogs();
             Thread.sleep(RESTING_INTERVAL);
         }
         while (!stopping) {

@@ -52,11 +52,6 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             Optional<LocalReplica> replica = replicas.opened(folder.group());
             if (replica.isPresent()) {
                 describe(replica.get()).ifPresent(inventory::addCopies);
-                LogPosition held = host.witnesses().mayHaveHeld(folder.group());
-                if (replica.get().raft().end().isBefore(held)
-                        && !held.isBefore(folder.predecessor().end())) {
-                    inventory.putFloors(folder.group().value(), idOf(held));
-                }
             }
         }
         for (ReplicaFolder folder : setAside()) {

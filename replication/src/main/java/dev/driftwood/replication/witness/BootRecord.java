@@ -3,10 +3,8 @@ package dev.driftwood.replication.witness;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.replication.wire.BootMemory;
 import dev.driftwood.replication.wire.Ledger;
-import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.Testimony;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -26,9 +24,6 @@ final class BootRecord {
     private final WitnessEnvironment node;
     private final SequencedMap<String, Long> witnessed = new LinkedHashMap<>();
     private Testimony own;
-
-    /** A round that is being announced may not tell of these yet. */
-    private final Map<Integer, Progress> withoutRound = new TreeMap<>();
 
     BootRecord(WitnessEnvironment node) {
         this.node = node;
@@ -70,19 +65,8 @@ final class BootRecord {
     }
 
     synchronized void noteRound(Testimony round) {
-        for (Progress told : round.getReplicasList()) {
-            withoutRound.computeIfPresent(
-                    told.getGroup(), (_, noted) -> PromiseVerifier.goesBeyond(noted, told) ? noted : null);
-        }
         own = round;
         write();
-    }
-
-    /** False if the record has no round yet, and so would not be consulted. */
-    synchronized boolean notePromise(Progress synced) {
-        withoutRound.merge(synced.getGroup(), synced, PromiseVerifier::strongest);
-        write();
-        return own.getIsComplete();
     }
 
     synchronized void noteWitnessed(String subject, long writes) {
@@ -95,16 +79,13 @@ final class BootRecord {
 
     synchronized void forget() {
         own = Testimony.getDefaultInstance();
-        withoutRound.clear();
         witnessed.clear();
         write();
     }
 
     private void write() {
-        var promises = new TreeMap<>(withoutRound);
-        own.getReplicasList().forEach(each -> promises.merge(each.getGroup(), each, PromiseVerifier::strongest));
         node.writeBootFile(BootMemory.newBuilder()
-                .setOwn(own.toBuilder().clearReplicas().addAllReplicas(promises.values()))
+                .setOwn(own)
                 .putAllWitnessed(witnessed)
                 .build()
                 .toByteArray());

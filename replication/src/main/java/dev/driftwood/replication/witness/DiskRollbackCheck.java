@@ -166,11 +166,10 @@ final class DiskRollbackCheck {
                 && map.members().stream().anyMatch(other -> other.name().equals(member.name()) && !other.lost());
     }
 
-    /** The peers whose answers are still needed because too many witnesses have to be excused, or for {@link HoldersAsWitnesses}. */
+    /** The peers whose answers are still needed because too many witnesses have to be excused. */
     private List<NodeId> silentPeers(Collection<Recollection> answers, List<WitnessQuorum> quorums, ClusterMap map) {
         Set<NodeId> answered = answerers(answers, answer -> !answer.getIsUnsureOfOwn());
-        boolean peersMayNotBeWitnesses = named.writeQuorum() >= HoldersAsWitnesses.HOLDERS;
-        return excusesNobody(answers, quorums) && !(isCopy && peersMayNotBeWitnesses)
+        return excusesNobody(answers, quorums)
                 ? List.of()
                 : peersIn(map)
                         .filter(peer -> !answered.contains(peer) && !isGone(peer, map))
@@ -283,11 +282,6 @@ final class DiskRollbackCheck {
     private Cleared clearanceBy(Collection<Recollection> answers, List<WitnessQuorum> quorums) {
         var promised = new ArrayList<Progress>();
         answers.forEach(answer -> promised.addAll(answer.getPromisedList()));
-        if (mayBeClearedByPeers) {
-            found.values()
-                    .forEach(own ->
-                            HoldersAsWitnesses.mayHaveAcknowledged(own, answers).ifPresent(promised::add));
-        }
         if (!excusesNobody(answers, quorums)) {
             found.keySet().forEach(group -> promised.add(floorOf(group, answers).asPromise(group)));
         }

@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>No vote or acknowledgement counts until it has been synced here, noted in the machine's {@link BootRecord}, and
  *       synced by a write quorum of the disk's witnesses. Telling them is a <em>round</em>. About once a second, a round
- *       also raises a counter on the disk. See {@link WitnessReporter}. For most entries, {@linkplain HoldersAsWitnesses the other
- *       holders' logs} take the place of a round.
+ *       also raises a counter on the disk. See {@link WitnessReporter}.
  *   <li>A machine that has not rebooted therefore knows exactly whether its disk is current, and asks nobody.
  *   <li>After a reboot no replica runs until a read quorum of the witnesses <em>that the disk names</em> has said what it
  *       remembers, or all of that replica's peers have. Every read quorum meets every write quorum: see {@link
@@ -72,7 +71,6 @@ public final class WitnessProtocol {
     private final WitnessReporter reporter;
     private final Ledger foundLedger;
     private final BootRecord boot;
-    private final HoldersAsWitnesses holders = new HoldersAsWitnesses();
     private final Map<Integer, Floor> clearedByPeers = new ConcurrentHashMap<>();
     private final Map<Integer, LogPosition> heldBeforeReopening = new ConcurrentHashMap<>();
 
@@ -98,14 +96,12 @@ public final class WitnessProtocol {
         this.boot = new BootRecord(node);
         this.foundLedger = boot.notingCopy(OwnLedger.read(node));
         this.peers = new PeerProgressCache(node::nanoTime);
-        this.service =
-                new WitnessService(node, peers, boot, holders, foundLedger, this::replicasAsPeer, this::isCleared);
+        this.service = new WitnessService(node, peers, boot, foundLedger, this::replicasAsPeer, this::isCleared);
         this.reporter = new WitnessReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);
     }
 
     /** Has a disk that has never been used vouched for. It cannot be an old copy. */
     public void startWithNewDisk() {
-        holders.noteLogsRead();
         clear(List.of(), 0);
     }
 
@@ -116,7 +112,6 @@ public final class WitnessProtocol {
             return;
         }
         Optional<Testimony> lastRound = boot.lastRound(foundLedger);
-        holders.noteStart(found, lastRound.map(Testimony::getReplicasList).orElse(List.of()));
         if (isBehindThisMachine(lastRound, found)) {
             isKnownOld = true;
             node.schedule(Duration.ZERO, () -> run(checkOf(found)));
@@ -126,11 +121,6 @@ public final class WitnessProtocol {
         } else {
             reporter.beginGeneration(() -> node.schedule(Duration.ZERO, () -> run(checkOf(found))));
         }
-    }
-
-    /** Lets it answer as a witness while its disk is too full or too damaged for its logs to be read. */
-    public void answerWithoutLogs() {
-        holders.noteLogsRead();
     }
 
     /**
@@ -152,7 +142,6 @@ public final class WitnessProtocol {
 
     /** For a disk whose witnesses {@linkplain #haveWitnessesLapsed have lapsed}, whatever its map says by now. */
     void startAfterLapse() {
-        holders.noteLogsRead();
         node.schedule(Duration.ZERO, this::retireOnceItStores);
     }
 
@@ -185,21 +174,6 @@ public final class WitnessProtocol {
     /** The same, but unless another promise needs it sooner, that round begins only so long after the last. */
     public long promise(Progress synced, Duration roundGap) {
         return reporter.promise(synced, roundGap);
-    }
-
-    /**
-     * Promises an entry that counts only once all three holders of its group have synced it: see {@link HoldersAsWitnesses}.
-     *
-     * @param peers the other two
-     * @return false if it needs a round after all
-     */
-    public CompletableFuture<Boolean> promiseAsHolder(Progress synced, Set<NodeId> peers, boolean leads) {
-        holders.note(synced);
-        reporter.tellLater(synced);
-        if (!isCleared() || !isVouchedFor() || !boot.notePromise(synced)) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return leads ? CompletableFuture.completedFuture(true) : reporter.completeWriteQuorum(synced, peers);
     }
 
     /** Has the next round tell of something that nobody counts on, and begins none for it. */
@@ -331,7 +305,7 @@ public final class WitnessProtocol {
         return !replicas.isEmpty() && replicas.stream().allMatch(replica -> alone.equals(replica.getVotersList()));
     }
 
-    LogPosition mayHaveHeld(int group) {
+    private LogPosition mayHaveHeld(int group) {
         return heldBeforeStart(group).orLater(heldBeforeReopening.getOrDefault(group, LogPosition.NONE));
     }
 

@@ -126,10 +126,6 @@ final class WitnessReporter implements WitnessRounds.Owner {
         var _ = promises.add(synced, rounds.last() + 1);
     }
 
-    synchronized CompletableFuture<Boolean> completeWriteQuorum(Progress synced, Set<NodeId> holders) {
-        return rounds.completeWriteQuorum(synced, holders);
-    }
-
     synchronized LogPosition heldBy(int group) {
         return promises.heldBy(group);
     }

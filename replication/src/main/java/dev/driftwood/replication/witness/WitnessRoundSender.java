@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Decides which witnesses are sent each round, and by which route. Guarded by the {@link WitnessReporter}'s lock.
@@ -63,17 +62,13 @@ final class WitnessRoundSender {
 
     /** They are all of the witnesses, unless enough are well. */
     Set<NodeId> primariesOf(WitnessQuorum witnesses) {
-        List<NodeId> quickest =
-                quickestOf(witnesses).limit(witnesses.writeQuorum()).toList();
-        return quickest.size() < witnesses.writeQuorum() ? witnesses.members() : Set.copyOf(quickest);
-    }
-
-    /** Those that are well, the quickest first. */
-    Stream<NodeId> quickestOf(WitnessQuorum witnesses) {
         long now = node.nanoTime();
-        return witnesses.present().stream()
+        List<NodeId> quickest = witnesses.present().stream()
                 .filter(witness -> link(witness).isAnswering(now) && !link(witness).isStarved)
-                .sorted(Comparator.comparingLong(witness -> link(witness).direct.delay(now)));
+                .sorted(Comparator.comparingLong(witness -> link(witness).direct.delay(now)))
+                .limit(witnesses.writeQuorum())
+                .toList();
+        return quickest.size() < witnesses.writeQuorum() ? witnesses.members() : Set.copyOf(quickest);
     }
 
     /**

@@ -2,8 +2,6 @@ package dev.driftwood.replication.witness;
 
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.wire.Ledger;
-import dev.driftwood.replication.wire.Progress;
-import dev.driftwood.replication.wire.Testify;
 import dev.driftwood.replication.wire.Testimony;
 import dev.driftwood.replication.wire.Witnessed;
 import dev.driftwood.replication.witness.WitnessRoundSender.Announcement;
@@ -151,41 +149,6 @@ final class WitnessRounds {
         sendLatest();
         extendLease();
         watchForOverdue(OVERDUE_AFTER);
-    }
-
-    /**
-     * Makes a write quorum of two other holders, with one witness if it takes three. That witness is told of only this promise, outside
-     * any round. The result is false if they are none, or the witnesses are changing.
-     */
-    CompletableFuture<Boolean> completeWriteQuorum(Progress synced, Set<NodeId> holders) {
-        WitnessConfiguration witnesses = members.synced();
-        if (latest == null || !witnesses.outgoing().isEmpty() || !witnesses.equals(members.next())) {
-            return CompletableFuture.completedFuture(false);
-        }
-        if (witnesses.current().writeQuorum() <= holders.size()) {
-            return CompletableFuture.completedFuture(witnesses.isWriteQuorum(holders::contains, members.excused()));
-        }
-        Optional<NodeId> further = sender.quickestOf(witnesses.current())
-                .filter(witness -> !holders.contains(witness))
-                .findFirst();
-        if (further.isEmpty()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        NodeId witness = further.get();
-        Testimony testimony = template.toBuilder()
-                .setGeneration(ledger.generation())
-                .setCounter(ledger.counter())
-                .addReplicas(synced)
-                .build();
-        var isTold = new CompletableFuture<Boolean>();
-        node.testify(
-                node.locate(witness, witnesses.current().addressOf(witness, node.map())),
-                Testify.newBuilder().setTestimony(testimony).build(),
-                WitnessLink.SLOW_AFTER,
-                reply -> isTold.complete(reply.filter(answer ->
-                                !retireIfOldCopy(answer) && answer.getWitness().equals(witness.toString()))
-                        .isPresent()));
-        return isTold;
     }
 
     private boolean isLatestOverdue() {

@@ -36,7 +36,6 @@ public final class WitnessService {
     private final WitnessEnvironment node;
     private final PeerProgressCache peers;
     private final BootRecord boot;
-    private final HoldersAsWitnesses holders;
     private final int copies;
     private final BooleanSupplier isCleared;
     private final Supplier<Optional<List<Progress>>> ownReplicas;
@@ -49,7 +48,6 @@ public final class WitnessService {
             WitnessEnvironment node,
             PeerProgressCache peers,
             BootRecord boot,
-            HoldersAsWitnesses holders,
             Ledger ledger,
             Supplier<Optional<List<Progress>>> ownReplicas,
             BooleanSupplier isCleared) {
@@ -59,7 +57,6 @@ public final class WitnessService {
         this.node = node;
         this.peers = peers;
         this.boot = boot;
-        this.holders = holders;
         this.isOldCopy =
                 boot.isAheadOf(ledger, id -> subject(NodeId.parse(id)).latest().getWrites());
     }
@@ -107,7 +104,7 @@ public final class WitnessService {
      * asker's generation, so that no other copy of that disk can add to what it has told.
      */
     public void recall(NodeId asker, RecallRequest request, Consumer<Optional<Recollection>> reply) {
-        if (isOldCopy || !holders.hasReadLogs()) {
+        if (isOldCopy) {
             reply.accept(Optional.empty());
             return;
         }
@@ -144,7 +141,6 @@ public final class WitnessService {
                 .setIsFromCopy(witnessed.getCopies() != copies)
                 .setIsCleared(isCleared.getAsBoolean())
                 .addAllOwn(own)
-                .addAllHeldAsWitness(holders.heldIn(request.getGroupsList()))
                 .setIsUnsureOfOwn(known.isEmpty() || own.stream().anyMatch(Progress::getIsCatchingUp))
                 .build();
     }

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,18 +120,6 @@ public final class Witnesses implements AutoCloseable {
         var _ = protocol.promise(synced);
     }
 
-    /** False if the entry needs a round after all, or a further witness has not answered by the deadline. */
-    public boolean awaitPromisedAsHolder(Progress synced, Set<NodeId> peers, boolean leads, Deadline deadline) {
-        CompletableFuture<Boolean> promised = protocol.promiseAsHolder(synced, peers, leads);
-        return TimeoutScheduler.awaitUntil(promised::isDone, () -> promised, deadline)
-                && promised.resultNow()
-                && isWelcome();
-    }
-
-    public void answerWithoutLogs() {
-        protocol.answerWithoutLogs();
-    }
-
     public void tellLater(Progress synced) {
         protocol.tellLater(synced);
     }
@@ -201,11 +188,6 @@ public final class Witnesses implements AutoCloseable {
 
     public boolean maySupport(GroupId group, LogPosition candidate) {
         return protocol.maySupport(group, candidate);
-    }
-
-    /** The entry without which that group's replica supports no candidate. */
-    public LogPosition mayHaveHeld(GroupId group) {
-        return protocol.mayHaveHeld(group.value());
     }
 
     public void holdToPromises(GroupId group) {

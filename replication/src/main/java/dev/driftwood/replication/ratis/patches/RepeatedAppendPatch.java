@@ -48,20 +48,6 @@ public record RepeatedAppendPatch(
                 : unlessRatisCloses(submit(request));
     }
 
-    /** Whether the log has another entry in the place of one that this leader made. Only a leader that went back in time sends such a one. */
-    public boolean contradictsLog(AppendEntriesRequestProto request) throws IOException {
-        RaftLog log = division.getRaftLog();
-        for (LogEntryProto entry : request.getEntriesList()) {
-            if (entry.getTerm() == request.getLeaderTerm() && log.contains(TermIndex.valueOf(entry))) {
-                LogEntryProto held = log.get(entry.getIndex());
-                if (held != null && !held.equals(entry)) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
     private AppendEntriesRequestProto withoutHeldEntries(AppendEntriesRequestProto request) {
         RaftLog log = division.getRaftLog();
         List<LogEntryProto> entries = request.getEntriesList();
