@@ -14,7 +14,7 @@ From 19 nodes each follower also told one witness. If a follower was 25 ms late,
 ## The counterexample
 
 Five nodes save a write, and lose power before the next round. Both followers' logs lose their last entry, as on disks that confirm a sync too early. The leader boots later than the others. The followers elect one of themselves, and the write
-stays lost when the leader returns. An independent check on real nodes lost it four times of four, and kept it four times of four with rounds.
+stays lost when the leader returns. An independent check on real nodes lost it four times of four, and kept it four times of four with rounds. `PowerCutTailTest` now holds it.
 
 **The mistake was in what the model compared.** It took a lost end of a log for an image of the whole disk, and allowed rounds their worst choice of witnesses. By that measure the two rules were equal. But a witness's record is
 another file, and it survives when only the log does not. The same power cut strikes every log's end at once, so two such faults are far likelier than two images. The case was seen while the rule was designed, and was written down as
