@@ -41,6 +41,7 @@ Any later attempt must cover these too.
 | Three syncs are enough | Two holders restart on old disks, with the third up and answering | Known, and the model |
 | A rebooted replica asks its peers' logs | Two are restored without a reboot, and ask nobody. The entry must go into the boot record too | Reading |
 | The same | After a power cut the third answers before it has opened its logs | Reading |
+| The same | Its disk is too full or too damaged to open them. If it answers, two lost ends lose the write even on three nodes, and if not, the others wait. a07e5c1f answered | The independent check, by reading |
 | The same | The leader is restored without a reboot, and its followers on copies. With rounds it knows that it is old, since it has lost their records. Without, it clears them | The model |
 | The same | A leader is resumed from a snapshot of its memory, less than a second old. No witness knows a later round. It makes another entry at the same index, and followers take that for a repeat. That is one fault, with nobody silent | Reading |
 | The same | A holder tells a rebooted peer of an entry that only it has, and fails. The other two cannot tell that from a saved entry which both have lost, and wait. No rule with one phase avoids this | Reading, and the model |
