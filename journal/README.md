@@ -226,6 +226,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3400](3400-holders-are-each-others-witnesses.md) | A shard's holders cannot be each other's witnesses | |
 | [3401](3401-ratis-stays.md) | Ratis stays, again | |
 | [3480](3480-one-table-of-peers.md) | One table of peers | |
+| [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work, which is not in the product yet | |
 
 ## Clients, the network and the JVM
 
