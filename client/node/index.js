@@ -102,8 +102,6 @@ export class DriftwoodClient {
       if (reply.record) return reply.record;
       // The id names another request, so none of these sends was accepted.
       if (reply.refusal.status === 409) throw reply.refusal;
-      // A send whose fate is unknown may have killed its node, so the next one is counted before it runs.
-      if (reply.isInDoubt && !mayBeAccepted) headers.Prefer += ", resend";
       mayBeAccepted ||= reply.isInDoubt;
       if (!isWorthRetrying(reply.refusal) || !(await retries.pause(reply.retryAfterMs))) {
         throw mayBeAccepted ? new OutcomeUnknownError(id, reply.refusal.message) : reply.refusal;

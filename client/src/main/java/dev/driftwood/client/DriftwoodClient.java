@@ -176,12 +176,15 @@ public final class DriftwoodClient {
         var named = new HashMap<>(callHeaders);
         named.put("Idempotency-Key", id);
         named.merge("Prefer", preference, (first, second) -> first + ", " + second);
+        String[] headers = named.entrySet().stream()
+                .flatMap(header -> Stream.of(header.getKey(), header.getValue()))
+                .toArray(String[]::new);
         boolean mayBeAccepted = false;
         for (int node = firstNode.getAsInt(); ; node++) {
             RefusedException last;
             Duration retryAfter = Duration.ZERO;
             try {
-                Reply reply = exchange(node, retries, "POST", path, body, headersOf(named, mayBeAccepted));
+                Reply reply = exchange(node, retries, "POST", path, body, headers);
                 if (reply.hasRecord()) {
                     return new Invocation(reply.json());
                 }
@@ -204,17 +207,6 @@ public final class DriftwoodClient {
                 throw mayBeAccepted ? new OutcomeUnknownException(id, last.getMessage()) : last;
             }
         }
-    }
-
-    /** A send whose fate is unknown may have killed its node, so the next one is counted before it runs. */
-    private static String[] headersOf(Map<String, String> named, boolean isResend) {
-        return named.entrySet().stream()
-                .flatMap(header -> Stream.of(
-                        header.getKey(),
-                        isResend && header.getKey().equals("Prefer")
-                                ? header.getValue() + ", resend"
-                                : header.getValue()))
-                .toArray(String[]::new);
     }
 
     private Invocation await(String id, RetrySchedule retries) throws OutcomeUnknownException, InterruptedException {

@@ -24,6 +24,7 @@ import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RevivedHomeSurvey;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
@@ -31,7 +32,6 @@ import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
-import dev.driftwood.invocation.host.CrashReports;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.ForkTaskRouter;
 import dev.driftwood.invocation.host.HomeRecoverySupervisor;
@@ -42,7 +42,6 @@ import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.RankClockGossip;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
-import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -134,8 +133,6 @@ public final class InvocationService implements AutoCloseable {
     private final PeriodicTask surveys;
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
-    private final CrashReports crashReports;
-    private final MapCache maps;
     private final SlowStart slowStart;
     private final AttemptHeartbeats attemptHeartbeats;
     private final RankClockGossip rankGossip;
@@ -172,10 +169,7 @@ public final class InvocationService implements AutoCloseable {
         breaker = new ShardCircuitBreaker(
                 new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var sends = new WaitingSends(memory, clock);
-        var claims = new EarlyAttemptClaimService(transport, sends);
-        crashReports = new CrashReports(transport, clock);
-        maps = cluster.maps();
+        var claims = new EarlyAttemptClaimService(transport, homes);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
@@ -183,10 +177,9 @@ public final class InvocationService implements AutoCloseable {
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
-        var completionNotifier = new CompletionNotifier(transport, ended -> {
+        var completionNotifier = new CompletionNotifier(transport, memory, ended -> {
             admission.learnFrom(ended);
             statistics.countEnded(ended);
-            sends.deliver(ended);
         });
         tracing = Tracing.of(settings.tracing(), transport.self().name());
         Consumer<Entry> announce = ended -> {
@@ -236,7 +229,6 @@ public final class InvocationService implements AutoCloseable {
                 admission,
                 reuse,
                 attemptHeartbeats,
-                crashReports.suspects(),
                 announce);
         var ranks = new RankClock(clock, Instant.now());
         rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
@@ -278,11 +270,12 @@ public final class InvocationService implements AutoCloseable {
                         homes,
                         breaker,
                         host,
-                        sends,
+                        claims,
+                        completionNotifier,
                         statistics,
                         tracing,
                         new SpeculationBudget(),
-                        crashReports.suspects(),
+                        new SecondSends(homes, clock),
                         clock),
                 new ResendThrottle(
                         slowStart::isCold,
@@ -340,7 +333,6 @@ public final class InvocationService implements AutoCloseable {
 
     /** Call it once, when this node's replicas are running, so that it takes no time from them. It waits. */
     public void warmUp() {
-        crashReports.send(maps.current().members());
         warmUp.run();
         if (slowStart.isCold()) {
             controller.beginSlowStart();
@@ -441,6 +433,5 @@ public final class InvocationService implements AutoCloseable {
         functions.close();
         guestMemoryPool.close();
         tracing.close();
-        crashReports.close();
     }
 }

@@ -2,10 +2,8 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InvocationReply.Reason;
-import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
@@ -30,7 +28,6 @@ public final class Invocations {
     private final HomeClient homes;
     private final ShardCircuitBreaker breaker;
     private final InvocationIdGenerator newIds;
-    private final EarlyAnswers earlyAnswers;
     private final ResendThrottle refusals;
     private final UnaryOperator<Entry> audit;
 
@@ -41,7 +38,6 @@ public final class Invocations {
         this.submitter = submitter;
         this.refusals = refusals;
         homes = submitter.homes();
-        earlyAnswers = new EarlyAnswers(homes, submitter.clock());
         breaker = submitter.breaker();
         newIds = new InvocationIdGenerator(breaker);
     }
@@ -94,7 +90,7 @@ public final class Invocations {
      * @throws StoreException if a revived shard does not say whether it has the writes
      */
     public Optional<InvocationRecord> find(String id) throws HomeUnreachable {
-        return findSettled(id).map(audit).map(InvocationRecord::of);
+        return homes.find(id).map(audit).map(InvocationRecord::of);
     }
 
     /** Waits for each home to list its calls that revivals have cost writes or a record. Returns those that have yet to. */
@@ -112,13 +108,8 @@ public final class Invocations {
     }
 
     private InvocationReply submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
-        Deadline timeToReply = Deadline.after(submitter.clock(), InvocationDeadline.PROMISED_ANSWER);
         return switch (submitter.submit(permit, wait)) {
-            case Submitter.Result.Recorded(var entry) ->
-                replyWith(
-                        entry.getRequest().getSeed() == permit.request().getSeed()
-                                ? entry
-                                : earlyAnswers.settled(entry, timeToReply.remaining()));
+            case Submitter.Result.Recorded(var entry) -> replyWith(entry);
             case Submitter.Result.Denied(var why) -> refuse(Reason.CONFLICT, why);
             case Submitter.Result.Withdrawn(var obstacle) -> {
                 SendAdmission.Rejected rejected = admission.rejectFor(permit.request(), obstacle);
@@ -129,16 +120,9 @@ public final class Invocations {
 
     private Optional<InvocationReply> joinEarlierSend(InvocationRequest request) throws HomeUnreachable {
         var digest = RequestDigests.ofRequest(request.function(), request.arguments());
-        return findSettled(request.id())
+        return homes.find(request.id())
                 .filter(entry -> entry.getRequestDigest().equals(digest))
                 .map(this::replyWith);
-    }
-
-    private Optional<Entry> findSettled(String id) throws HomeUnreachable {
-        Optional<Entry> found = homes.find(id);
-        return found.isPresent()
-                ? Optional.of(earlyAnswers.settled(found.get(), InvocationDeadline.CALL_PATIENCE))
-                : found;
     }
 
     private InvocationReply replyWith(Entry entry) {

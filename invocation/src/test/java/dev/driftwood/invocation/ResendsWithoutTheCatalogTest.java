@@ -13,6 +13,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
@@ -92,7 +93,17 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         slowStart,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
-                new Submitter(homes, breaker, null, null, null, null, new SpeculationBudget(), null, clock),
+                new Submitter(
+                        homes,
+                        breaker,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        new SpeculationBudget(),
+                        new SecondSends(homes, clock),
+                        clock),
                 new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
                 entry -> entry);
         return invocations.invoke(

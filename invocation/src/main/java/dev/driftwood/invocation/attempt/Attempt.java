@@ -18,10 +18,8 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.EarlierOutputs;
 import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
-import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
@@ -58,7 +56,6 @@ public final class Attempt implements CommittingAttempt {
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private volatile @Nullable InvocationDeadline deadline;
-    private volatile EarlyStart earlyStart;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
@@ -70,7 +67,6 @@ public final class Attempt implements CommittingAttempt {
     private Optional<String> fallbackReason = Optional.empty();
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
-    private Optional<Consumer<Entry>> announcer = Optional.empty();
     private Consumer<String> longWaits = _ -> {};
     private @Nullable GuestMemoryLease lodger;
     private long paidOverlayBytes;
@@ -79,7 +75,6 @@ public final class Attempt implements CommittingAttempt {
         this.request = request;
         this.overlay = new Overlay(overlay, request.getTimeMillis());
         this.journey = journey;
-        earlyStart = new EarlyStart(journey, PackedEarlyStart.getDefaultInstance());
         if (number != null) {
             acceptedAs(number);
         }
@@ -106,16 +101,6 @@ public final class Attempt implements CommittingAttempt {
                 AttemptTrace.begin(here, request.getCode().getHash()));
     }
 
-    /** For a send that arrived so long ago. */
-    public static Attempt beginEarly(Request request, AttemptTrace.Stop here, Duration age, boolean mayAwaitCommit) {
-        Attempt attempt = beginEarly(request, here);
-        attempt.journey.wasAdmittedAfter(age);
-        attempt.earlyStart = new EarlyStart(
-                attempt.journey,
-                PackedEarlyStart.newBuilder().setMayAwaitCommit(mayAwaitCommit).build());
-        return attempt;
-    }
-
     public static Attempt unpack(Luggage luggage, int continuationBytes, AttemptTrace.Stop here) {
         var attempt = new Attempt(
                 luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
@@ -125,7 +110,6 @@ public final class Attempt implements CommittingAttempt {
         if (luggage.hasLeading()) {
             attempt.lead(luggage.getLeading().toBuilder());
         }
-        attempt.earlyStart = new EarlyStart(attempt.journey, luggage.getEarlyStart());
         attempt.reused = luggage.getReused();
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.earlierOutputs = luggage.getEarlierOutputs();
@@ -148,7 +132,6 @@ public final class Attempt implements CommittingAttempt {
                 .setOverlay(overlay.pack())
                 .setTurns(turns.pack())
                 .setIsRetry(isRetry)
-                .setEarlyStart(earlyStart.pack())
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
@@ -352,27 +335,9 @@ public final class Attempt implements CommittingAttempt {
         return number != null;
     }
 
-    @Override
-    public boolean mayBeRefused() {
-        return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted() && !earlyStart.isAdmitted());
-    }
-
-    /** Call it before the attempt runs. */
-    public void announceThrough(Consumer<Entry> gateway) {
-        announcer = Optional.of(gateway);
-    }
-
-    /** The record of a call that has a notice keeps the arguments, which an attempt may have left behind. */
-    @Override
-    public Optional<Consumer<Entry>> waitingClient() {
-        return announcer.filter(_ -> earlyStart.mayAwaitCommit()
-                && !request.hasOrigin()
-                && request.getNotify().isEmpty());
-    }
-
-    /** It matters only until the attempt is accepted. */
-    public EarlyStart earlyStart() {
-        return earlyStart;
+    /** Whether its send can still be refused, as far as it knows. */
+    boolean mayBeRefused() {
+        return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted());
     }
 
     @Override

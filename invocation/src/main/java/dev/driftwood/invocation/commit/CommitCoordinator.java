@@ -134,7 +134,7 @@ public final class CommitCoordinator {
         Duration patience = InvocationDeadline.CALL_PATIENCE.plusSeconds(bytesOf(changes) / SLOWEST_BYTES_A_SECOND);
         PreparedChanges prepared = store.commits().prepare(changes, Deadline.after(clock, patience));
         Optional<CommitAdmission.Permit> permit =
-                admission.admit(prepared.shards(), changes.changes().size(), !attempt.mayBeRefused());
+                admission.admit(prepared.shards(), changes.changes().size(), attempt.isAccepted());
         if (permit.isEmpty()) {
             return stop(attempt, HELD_BACK);
         }
@@ -170,7 +170,7 @@ public final class CommitCoordinator {
 
     private CommitOutcome inItsTurn(CommittingAttempt attempt, Ending ending, Commit commit) throws HomeUnreachable {
         int bytes = ending.getSerializedSize();
-        Optional<CommitAdmission.Permit> permit = admission.admitEnding(bytes, !attempt.mayBeRefused());
+        Optional<CommitAdmission.Permit> permit = admission.admitEnding(bytes, attempt.isAccepted());
         if (permit.isEmpty()) {
             return stop(attempt, HELD_BACK);
         }

@@ -50,9 +50,9 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
             Optional<Acceptance> answer = gateways.claim(
                     request, FirstStep.newBuilder().setRunsAgain(true).build());
             if (answer.filter(Acceptance::hasNumber).isEmpty()) {
-                return answer.filter(Acceptance::getIsOpen)
-                        .map(open -> request.toBuilder()
-                                .setArguments(open.getArguments())
+                return answer.filter(Acceptance::getIsDeferred)
+                        .map(deferred -> request.toBuilder()
+                                .setArguments(deferred.getArguments())
                                 .build());
             }
             attempt.acceptedAs(InvocationNumber.of(answer.orElseThrow().getNumber()));

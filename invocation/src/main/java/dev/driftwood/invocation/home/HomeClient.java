@@ -11,6 +11,7 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Counters;
+import dev.driftwood.invocation.wire.EarlyRun;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -47,10 +48,6 @@ import java.util.function.Function;
 public final class HomeClient {
 
     private static final Duration CENSUS_PATIENCE = GroupCalls.TIME_TO_OUTLAST_A_RESTART;
-
-    /** A slow home is waited for until then. */
-    private static final Duration LONGEST_ACCEPTANCE =
-            AcceptanceTimes.TIME_TO_ACCEPT.minus(AcceptanceTimes.LATEST_PROPOSAL);
 
     private static final int MAX_PROPOSALS = 5;
 
@@ -94,10 +91,6 @@ public final class HomeClient {
         this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
-    }
-
-    MonotonicClock clock() {
-        return clock;
     }
 
     public RecordRetention retention() {
@@ -210,6 +203,41 @@ public final class HomeClient {
         return stamps.getOrDefault(shardOf.apply(InvocationIds.homeOf(id)), Stamp.getDefaultInstance());
     }
 
+    /** Returns whether home has counted a run of this send, which may then begin before it is accepted. */
+    boolean beginEarlyRun(Request request, Duration timeLeft) throws HomeUnreachable {
+        var run = EarlyRun.newBuilder()
+                .setId(request.getId())
+                .setSeed(request.getSeed())
+                .setPeriodsKept(retention.periodsKept());
+        try {
+            return commit(
+                            InvocationIds.homeOf(request.getId()),
+                            Command.newBuilder().setBeginEarlyRun(run),
+                            Deadline.after(clock, timeLeft))
+                    .getGranted();
+        } catch (HomeUnreachable e) {
+            if (e.isForLackOfRoom()) {
+                // The send can still join an earlier one.
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** For a send that is refused, and whose attempt is known to be alive. Returns the id's entry, as {@link #find} does. */
+    public Optional<Entry> endEarlyRun(String id, long seed) throws HomeUnreachable {
+        var end = Command.newBuilder()
+                .setEndEarlyRun(EarlyRun.newBuilder().setId(id).setSeed(seed));
+        Deadline deadline = Deadline.after(clock, CALL_PATIENCE);
+        try {
+            return entryWithin(id, commit(InvocationIds.homeOf(id), end, deadline), deadline);
+        } catch (HomeUnreachable e) {
+            throw e.beforeAcceptance();
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(false, e);
+        }
+    }
+
     /** Granted if this very send was accepted. The verdict holds the id's entry, unless the stamp is stale. */
     Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
         var accept =
@@ -223,7 +251,8 @@ public final class HomeClient {
             Verdict verdict = commit(
                     home,
                     Command.newBuilder().setAccept(accept),
-                    stepDeadline(List.of(home), CALL_PATIENCE, Deadline.after(clock, LONGEST_ACCEPTANCE)));
+                    stepDeadline(
+                            List.of(home), CALL_PATIENCE, Deadline.after(clock, PendingSubmission.LONGEST_ACCEPTANCE)));
             stamps.put(shardOf.apply(home), verdict.getStamp());
             return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {

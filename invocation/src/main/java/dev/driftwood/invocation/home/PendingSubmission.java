@@ -14,59 +14,78 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * One send of a request, at its gateway. Thread-safe.
+ * One send of a request, at its gateway, on its way to being accepted. Thread-safe.
  *
- * <pre>
- *   Open --+-- its attempt commits, or asks to be accepted, or is silent --> Proposed     home accepts it, or it joins another
- *          +-- its attempt is held back, or needs a shard that is down ----> Withdrawn    it is refused, or it joins another
- * </pre>
+ * <p>Its function may start first. The acceptance then waits until the attempt <em>claims</em> it, so that it can share
+ * a log entry with the first step of the commit.
  *
- * Its function usually runs while it is open. The attempt then speaks once, in a <em>claim</em>, which carries the first step of its commit
- * so that the acceptance shares that log entry. {@link AcceptanceTimes} says when.
+ * <p>An id that a client can send again has that run counted first, in {@link EarlyRuns}. A refusal takes the count back, but only on the
+ * word of the attempt, since one that is silent may have killed its node.
  *
- * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only here, and only if home granted this very
- * send, so it began from the accepted record. A send leaves Open once, however many copies of its attempt there are, and its client is
- * answered only after that. So a send that was refused, or that joined another, can never be accepted later.
+ * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only here, and only if home granted
+ * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
+ * after that. So a send that was refused, or that joined another, can never be accepted later.
+ *
+ * <p>If the attempt meets an unavailable shard before any of that, the gateway's one chance to propose is spent on a
+ * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused. The same happens if the
+ * attempt is held back for seconds, behind others that cost far more than admission had expected, or in a key's queue.
+ * Until then it defers acceptance. One that is likely to meet such a queue defers it too, but is accepted if it is still running then.
  */
 public final class PendingSubmission {
+    /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
+    public static final Duration TIME_TO_ACCEPT = Duration.ofSeconds(15);
+
+    /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
+    private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
+
+    /** A slow home is waited for until then. */
+    static final Duration LONGEST_ACCEPTANCE = TIME_TO_ACCEPT.minus(LATEST_PROPOSAL);
+
+    /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
+    private static final Duration DEFERRAL = Duration.ofSeconds(1);
+
+    /** A send that is still held back at this age is refused. The time for counting its run is added, as far as it can be. */
+    public static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
+
+    /** Until then, the node of an attempt that awaits its commit may still find it too slow for its rivals. */
+    private static final Duration EARLIEST_ACCEPTANCE_WITHOUT_COMMIT = LATEST_DEFERRAL.plus(DEFERRAL.dividedBy(2));
+
+    /** Only a send that started early is so old when it is accepted. */
+    private static final Duration UNDER_WAY_AFTER = Duration.ofMillis(400);
+
     static final Blocked HELD_BACK =
             Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build();
 
-    /** What a send needs of its gateway's node. */
-    public interface Runner {
-        /** Starts an attempt that has no number yet. */
-        void startEarly(Request request, Duration age, boolean mayAwaitCommit);
-
-        /** Starts an attempt of the entry in the verdict, which has so long until its {@link InvocationDeadline}. */
-        void start(Verdict granted, Duration timeLeft);
-
-        /** Whether calls of the module with this hash fill this node or its queues for keys. */
-        boolean isCrowdedBy(String code);
+    private enum Asker {
+        ATTEMPT,
+        GATEWAY
     }
 
-    private sealed interface State {}
-
-    private record Open() implements State {}
-
-    private record Proposed() implements State {}
-
-    private record Withdrawn(Blocked obstacle) implements State {}
-
-    private static final State OPEN = new Open();
-
     private final HomeClient homes;
+
     private final Request request;
     private final Supplier<Duration> age;
 
     /** A stamp is always taken before the age is checked, or a send that was held up could pass for a new one. */
     private final Stamp stamp;
 
-    private final AtomicReference<State> state = new AtomicReference<>(OPEN);
+    private final AtomicBoolean isProposed = new AtomicBoolean();
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+    private volatile Optional<Blocked> obstacle = Optional.empty();
+    private volatile Duration deferredUntilAge = Duration.ZERO;
+    private volatile Duration refusedAtAge = LATEST_DEFERRAL;
+    private volatile boolean isRunCounted;
+    private volatile boolean isRunAccountedFor;
+    private volatile boolean wasLastHeldBack;
+    private volatile boolean mayAwaitCommit = true;
     private volatile Duration commitLatency = Duration.ZERO;
 
     /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
@@ -85,45 +104,41 @@ public final class PendingSubmission {
         return age.get();
     }
 
-    /** Has it accepted, and starts an attempt if that is for this node to do. It does nothing unless the send is open. */
-    public void acceptThenRun(Runner node) throws HomeUnreachable {
-        acceptFirst().ifPresent(granted -> node.start(granted, InvocationDeadline.GIVE_UP_AFTER));
+    /** Returns whether its function may start before it is accepted. */
+    public boolean countEarlyRun() throws HomeUnreachable {
+        Duration ageBefore = age.get();
+        try {
+            isRunCounted = homes.beginEarlyRun(request, LATEST_PROPOSAL.minus(ageBefore));
+        } catch (HomeUnreachable e) {
+            isRunCounted = e.mayApply();
+            isRunAccountedFor = true;
+            throw e.beforeAcceptance();
+        }
+        refusedAtAge = Collections.min(List.of(
+                LATEST_DEFERRAL.plus(age.get().minus(ageBefore)), LATEST_PROPOSAL.minus(DEFERRAL.dividedBy(2))));
+        return isRunCounted;
     }
 
-    /**
-     * Starts an attempt, and returns once the send is no longer open.
-     *
-     * @param mayAwaitCommit whether its client loses nothing if it is accepted only with its commit
-     * @param ifOverdue runs at {@code overdueAt}, unless home has answered by then
-     */
-    public void runThenAccept(Runner node, boolean mayAwaitCommit, Deadline overdueAt, Runnable ifOverdue)
-            throws HomeUnreachable {
-        Deadline silentAt = Deadline.after(overdueAt.clock(), AcceptanceTimes.SILENT_AT.minus(age.get()));
-        node.startEarly(request, age.get(), mayAwaitCommit);
-        if (overdueAt.atMost(silentAt.remaining()).awaitDone(verdict)) {
-            return;
-        }
-        ifOverdue.run();
-        if (silentAt.awaitDone(verdict)) {
-            return;
-        }
-        // In a crowd, a silent attempt is likelier to be queueing than lost.
-        if (node.isCrowdedBy(request.getCode().getHash())) {
-            withdraw(HELD_BACK);
-        } else {
-            acceptThenRun(node);
-        }
+    /** Whether it has neither been accepted nor taken that count back. */
+    public boolean leavesItsRunCounted() {
+        return isRunCounted;
     }
 
-    /** Takes the word of an attempt that has no number, and answers it. */
+    /** Whether its run never began, or has lived to ask for a verdict. Any other may have killed its node. */
+    public boolean isRunAccountedFor() {
+        return isRunAccountedFor;
+    }
+
+    /** Has it accepted for an attempt that started early, unless that has been tried already. */
     public Acceptance claim(FirstStep first) {
-        if (first.hasRunsAgain() && state.get() instanceof Open) {
+        if (defers(first)) {
             return Acceptance.newBuilder()
-                    .setIsOpen(true)
-                    .setArguments(request.getArguments())
+                    .setIsDeferred(true)
+                    .setArguments(first.hasRunsAgain() ? request.getArguments() : "")
                     .build();
         }
-        boolean carriedStep = leaveOpen(first);
+        isRunAccountedFor = true;
+        boolean carriedStep = propose(first.hasAwaitsCommit() ? FirstStep.getDefaultInstance() : first, Asker.ATTEMPT);
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
@@ -138,21 +153,108 @@ public final class PendingSubmission {
         return Acceptance.getDefaultInstance();
     }
 
+    /** From now on only an attempt that is held back defers its acceptance. */
+    public void acceptWithoutAwaitingCommit() {
+        mayAwaitCommit = false;
+    }
+
+    private boolean defers(FirstStep first) {
+        wasLastHeldBack = first.hasHeldBack() || first.hasRunsAgain();
+        return switch (first.getKindCase()) {
+            case HELD_BACK, RUNS_AGAIN -> deferOrRefuse(Asker.ATTEMPT);
+            case AWAITS_COMMIT -> mayAwaitCommit && defer();
+            default -> false;
+        };
+    }
+
+    /** Returns true if its acceptance may wait. */
+    private boolean defer() {
+        Duration now = age.get();
+        deferredUntilAge = now.compareTo(LATEST_DEFERRAL) < 0
+                ? now.plus(DEFERRAL)
+                : Collections.max(List.of(deferredUntilAge, EARLIEST_ACCEPTANCE_WITHOUT_COMMIT));
+        return !isProposed.get() && now.compareTo(deferredUntilAge) < 0;
+    }
+
+    /**
+     * For a send whose attempt has not reported in time. On busy nodes that is likelier to be queueing than lost, so its last
+     * word stands, and its first is waited for. Returns true if its acceptance may wait.
+     */
+    public boolean deferUnheard() {
+        if (wasLastHeldBack) {
+            return deferOrRefuse();
+        } else if (isProposed.get() || age.get().compareTo(LATEST_DEFERRAL) >= 0) {
+            return false;
+        }
+        deferredUntilAge = LATEST_DEFERRAL;
+        return true;
+    }
+
+    /** If so, it has rivals that a hedge would only join, or has had its chance of one. */
+    public boolean wasDeferred() {
+        return deferredUntilAge.isPositive();
+    }
+
+    /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it. */
+    public boolean deferOrRefuse() {
+        return deferOrRefuse(Asker.GATEWAY);
+    }
+
+    private boolean deferOrRefuse(Asker asker) {
+        Duration now = age.get();
+        if (isProposed.get() || now.compareTo(refusedAtAge) >= 0) {
+            withdraw(HELD_BACK, asker);
+            return false;
+        }
+        deferredUntilAge = now.plus(DEFERRAL);
+        return true;
+    }
+
     /** Makes sure that it is never accepted, unless that has been proposed already. */
     public void withdraw(Blocked blocked) {
-        leaveOpen(FirstStep.newBuilder().setBlocked(blocked).build());
+        withdraw(blocked, Asker.GATEWAY);
+    }
+
+    private void withdraw(Blocked blocked, Asker asker) {
+        propose(FirstStep.newBuilder().setBlocked(blocked).build(), asker);
     }
 
     /** Why it was withdrawn. Its verdict then holds an entry only if another send of the id was accepted. */
     public Optional<Blocked> obstacle() {
-        return state.get() instanceof Withdrawn(var obstacle) ? Optional.of(obstacle) : Optional.empty();
+        return obstacle;
     }
 
-    /** Has it accepted without a step. Returns the verdict to start an attempt from, if that is for this node to do. */
+    /** Has it accepted before any attempt. Returns the verdict to start one from, if that is for this node to do. */
     public Optional<Verdict> acceptFirst() throws HomeUnreachable {
-        return leaveOpen(FirstStep.getDefaultInstance())
+        return propose(FirstStep.getDefaultInstance(), Asker.GATEWAY)
                 ? Optional.of(verdict()).filter(PendingSubmission::isRunnable)
                 : Optional.empty();
+    }
+
+    /** Waits for an attempt's claim to be answered, and returns whether it was. A deferral extends the deadline. */
+    public boolean awaitClaim(Deadline deadline) {
+        awaitVerdict(deadline);
+        while (!verdict.isDone()
+                && deferralLeft().isPositive()
+                && !Thread.currentThread().isInterrupted()) {
+            awaitVerdict(Deadline.after(deferralLeft()));
+        }
+        return verdict.isDone();
+    }
+
+    /** How much longer its gateway waits for its attempt's next word. It may be negative. */
+    public Duration deferralLeft() {
+        return deferredUntilAge.minus(age.get());
+    }
+
+    private void awaitVerdict(Deadline deadline) {
+        try {
+            verdict.get(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException _) {
+            // The verdict tells of a failure.
+        }
     }
 
     /** How long to wait for its end, from now. A slow acceptance does not make the reply late. */
@@ -168,22 +270,18 @@ public final class PendingSubmission {
     /** Whether this very send has been accepted, or may yet be, without having ended in the same command. */
     public boolean mayBeRunning() {
         try {
-            return verdict.isDone() ? isRunnable(verdict()) : state.get() instanceof Proposed;
+            return verdict.isDone() ? isRunnable(verdict()) : isProposed.get();
         } catch (HomeUnreachable e) {
             return e.mayApply();
         }
     }
 
     public boolean isAwaitingHome() {
-        return !(state.get() instanceof Open) && !verdict.isDone();
+        return isProposed.get() && !verdict.isDone();
     }
 
-    /** Waits for home's answer. Call it only once the send is no longer open. */
+    /** Waits for home's answer. Call it only once acceptance has been claimed or asked for. */
     public Verdict verdict() throws HomeUnreachable {
-        while (!verdict.isDone() && !Thread.currentThread().isInterrupted()) {
-            var _ = Deadline.after(homes.clock(), AcceptanceTimes.LATEST_PROPOSAL)
-                    .awaitDone(verdict);
-        }
         try {
             return verdict.join();
         } catch (CompletionException e) {
@@ -194,16 +292,15 @@ public final class PendingSubmission {
         }
     }
 
-    /** Returns whether it was open. If so, home has been asked. */
-    private boolean leaveOpen(FirstStep first) {
-        if (!state.compareAndSet(OPEN, first.hasBlocked() ? new Withdrawn(first.getBlocked()) : new Proposed())) {
+    private boolean propose(FirstStep first, Asker asker) {
+        if (isProposed.getAndSet(true)) {
             return false;
         }
         try {
-            if (age.get().compareTo(AcceptanceTimes.LATEST_PROPOSAL) >= 0) {
+            if (age.get().compareTo(LATEST_PROPOSAL) >= 0) {
                 throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
             }
-            verdict.complete(first.hasBlocked() ? lookUp() : accept(first));
+            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked(), asker) : accept(first));
         } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);
         }
@@ -214,8 +311,12 @@ public final class PendingSubmission {
      * Home denies a stale stamp, and always will, because it may have run the id and forgotten it, or the code may have been
      * collected. A send that is too young for either is proposed again, with the stamp of that denial.
      */
-    private Verdict accept(FirstStep first) throws HomeUnreachable {
+    private Verdict accept(FirstStep step) throws HomeUnreachable {
         Duration ageBefore = age.get();
+        FirstStep first = step.toBuilder()
+                .setIsUnderWay(step.getKindCase() == FirstStep.KindCase.KIND_NOT_SET
+                        && ageBefore.compareTo(UNDER_WAY_AFTER) > 0)
+                .build();
         Verdict answer = homes.accept(request, first, stamp);
         commitLatency = age.get().minus(ageBefore);
         while (answer.getIsStale()) {
@@ -225,12 +326,21 @@ public final class PendingSubmission {
             }
             answer = homes.accept(request, first, answer.getStamp());
         }
+        if (answer.hasEntry()) {
+            isRunCounted = false;
+        }
         return answer;
     }
 
-    private Verdict lookUp() throws HomeUnreachable {
+    private Verdict lookUpInstead(Blocked blocked, Asker asker) throws HomeUnreachable {
+        obstacle = Optional.of(blocked);
         Verdict.Builder denied = Verdict.newBuilder();
-        homes.find(request.getId()).ifPresent(denied::setEntry);
+        if (isRunCounted && asker == Asker.ATTEMPT) {
+            homes.endEarlyRun(request.getId(), request.getSeed()).ifPresent(denied::setEntry);
+            isRunCounted = false;
+        } else {
+            homes.find(request.getId()).ifPresent(denied::setEntry);
+        }
         return denied.build();
     }
 

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets attempts onto this node while it has room, and gives each a virtual thread that handles its effects. */
-public final class AttemptExecutor implements InvocationRecovery.Runner, GatewayNode {
+public final class AttemptExecutor implements InvocationRecovery.Runner {
     private static final Logger log = LoggerFactory.getLogger(AttemptExecutor.class);
 
     private interface Opening {
@@ -48,7 +48,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     private final InvocationAdmission admission;
     private final PrefixSharing sharing;
     private final AttemptHeartbeats attemptHeartbeats;
-    private final CrashSuspects suspects;
     private final Consumer<Entry> announce;
 
     public AttemptExecutor(
@@ -59,9 +58,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
             InvocationAdmission admission,
             PrefixSharing sharing,
             AttemptHeartbeats attemptHeartbeats,
-            CrashSuspects suspects,
             Consumer<Entry> announce) {
-        this.suspects = suspects;
         this.here = here;
         this.handler = handler;
         this.modules = modules;
@@ -79,47 +76,39 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         return admission.admit(request, isShared).join().map(_ -> request);
     }
 
-    @Override
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }
 
-    @Override
     public void observeCommit(Request request, Duration latency) {
         admission.observeCommit(InvocationAdmission.flowOf(request), latency);
     }
 
-    @Override
     public void learnFrom(Entry ended) {
         admission.learnFrom(ended);
     }
 
-    @Override
     public void forget(Request request) {
         admission.forget(request);
     }
 
-    @Override
     public boolean isInBurst(Request request) {
         return admission.isInBurst(InvocationAdmission.flowOf(request));
     }
 
-    @Override
     public boolean isCrowdedBy(String code) {
         return attemptHeartbeats.isCrowdedBy(code);
     }
 
-    @Override
     public boolean hasRivals(String code) {
         return attemptHeartbeats.hasRivals(code);
     }
 
-    @Override
     public boolean admitQuestion() {
         return admission.admitQuestion();
     }
 
-    @Override
+    /** How long messages now wait for a thread. */
     public Duration lag() {
         return admission.schedulingDelay();
     }
@@ -139,14 +128,16 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         run(Attempt.begin(granted, here).within(timeLeft), granted.getEntry().getAttempts() == 1);
     }
 
-    @Override
-    public void startEarly(Request request, Duration age, boolean mayAwaitCommit) {
-        run(Attempt.beginEarly(request, here, age, mayAwaitCommit), true);
+    /** Starts the first attempt of a send that is not accepted yet. */
+    public void startEarly(Request request, Duration age) {
+        Attempt attempt = Attempt.beginEarly(request, here);
+        attempt.journey().wasAdmittedAfter(age);
+        run(attempt, true);
     }
 
-    @Override
-    public void startHedge(Request request, Duration age, boolean mayAwaitCommit) {
-        LocalAttempt visit = visit(Attempt.beginEarly(request, here, age, mayAwaitCommit));
+    /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
+    public void startHedge(Request request) {
+        LocalAttempt visit = visit(Attempt.beginEarly(request, here));
         welcome(visit, function -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 
@@ -209,7 +200,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     private LocalAttempt visit(Attempt attempt, GuestMemoryLease lodger) {
         attempt.journey().reportQueuesTo(admission.observerOf(attempt.request()));
         attempt.lodgeWith(lodger);
-        attempt.announceThrough(announce);
         return new LocalAttempt(attempt, lodger);
     }
 
@@ -218,8 +208,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         attemptHeartbeats.add(visit);
         Thread.startVirtualThread(() -> {
             var _ = InvocationRecovery.logAs(attempt.id());
-            try (GuestMemoryLease lodger = visit.lodger();
-                    var _ = suspects.noteRunOf(attempt.id())) {
+            try (GuestMemoryLease lodger = visit.lodger()) {
                 LoadedModule module = modules.load(attempt.request().getCode());
                 module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
                 LoadedFunction function = module.function();

@@ -7,7 +7,6 @@ import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.invocation.SimulatedGateway;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
@@ -25,12 +24,12 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
+import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.ContestedFunctions;
-import dev.driftwood.invocation.host.CrashSuspects;
 import dev.driftwood.invocation.host.ExcusedAttempts;
-import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
@@ -39,7 +38,6 @@ import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
@@ -54,7 +52,6 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.StoreException;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import java.nio.LongBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -70,12 +67,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One life of a node: the real admission, effect handler and recovery, on simulated time, with placement left to chance. */
-final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
+final class SimulatedNode implements InvocationRecovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
-    private static final int RUN_NOTES = 256;
-    private static final List<Duration> WAITS =
-            List.of(Duration.ZERO, Duration.ofSeconds(1), InvocationDeadline.PROMISED_ANSWER);
+    private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
@@ -86,9 +81,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private final ShardCircuitBreaker breaker;
     private final UnavailableShardRefusals blockedSends;
     private final HomeClient homes;
-    private final LongBuffer runNotes;
-    private final CrashSuspects suspects;
-    private final SimulatedGateway gateway;
+    private final SecondSends secondSends;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
@@ -101,11 +94,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
     SimulatedNode(Simulation world) {
-        this(world, LongBuffer.allocate(RUN_NOTES));
-    }
-
-    private SimulatedNode(Simulation world, LongBuffer runNotes) {
-        this.runNotes = runNotes;
         this.world = world;
         Executor tasks = task -> world.time.spawn(life, task);
         var meters = new CompositeMeterRegistry();
@@ -129,8 +117,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 world.network::believedShardOf,
                 new Budget("entries", Integer.MAX_VALUE),
                 world.time);
-        suspects = new CrashSuspects(runNotes);
-        gateway = new SimulatedGateway(homes, breaker, this, suspects, world.time);
+        secondSends = new SecondSends(homes, world.time);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
@@ -160,13 +147,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 world.time::nanos);
     }
 
-    /** The next life of a node that has been killed. */
-    SimulatedNode successor() {
-        var next = new SimulatedNode(world, runNotes);
-        next.suspects.reportLastCrash(hashes -> world.awakeNodes().forEach(node -> node.suspects.add(hashes)));
-        return next;
-    }
-
     boolean isAwake() {
         return !life.killed && life.pausedUntil <= world.time.nanos();
     }
@@ -191,10 +171,12 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     private void reportIfDue(Attempt attempt) {
-        if (world.workload == Workload.HELD_BACK && !attempt.isAccepted() && !cancelled.contains(attempt)) {
-            attempt.earlyStart()
-                    .review(contested.holdsBack(attempt), contested.awaitsCommit(attempt))
-                    .ifPresent(word -> world.time.spawn(life, () -> tellGateway(attempt, word)));
+        if (world.workload == Workload.HELD_BACK
+                && !attempt.isAccepted()
+                && !cancelled.contains(attempt)
+                && (contested.reportOf(attempt).hasHeldBack()
+                        || attempt.journey().takeReport(AttemptHeartbeats.INTERVAL))) {
+            world.time.spawn(life, () -> reportToGateway(attempt));
         }
     }
 
@@ -219,7 +201,11 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
+            long sentAt = world.time.nanos();
+            var send = new PendingSubmission(
+                    homes,
+                    request,
+                    () -> Duration.ofNanos(world.workload == Workload.HELD_BACK ? world.time.nanos() - sentAt : 0));
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);
@@ -228,9 +214,8 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         });
     }
 
-    /** Unless the real submitter has it, its gateway's patience is left to chance. */
+    /** If it starts before it is accepted, its gateway's patience is left to chance. */
     private boolean isRefused(PendingSubmission send) {
-        long sentAt = world.time.nanos();
         Request request = send.request();
         KeyHash home = InvocationIds.homeOf(request.getId());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
@@ -240,17 +225,18 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
+            } else if (!wouldStartEarly()
+                    || (world.countsEarlyRuns && !secondSends.countEarlyRun(send, isHeldBack(request)))) {
+                send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else if (world.workload == Workload.HELD_BACK) {
-                return submit(request, sentAt).isEmpty();
-            } else if (!wouldStartEarly() || (world.countsEarlyRuns && suspects.includes(request.getId()))) {
-                send.acceptThenRun(this);
+                startThenAccept(send);
             } else {
-                startEarly(request, Duration.ZERO, world instanceof Storm);
+                begin(Attempt.beginEarly(request, here()));
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
                 var _ = send.acceptFirst();
                 awaitHome(send);
                 if (!send.isAwaitingHome() && PendingSubmission.isRunnable(send.verdict())) {
-                    startEarly(request, Duration.ZERO, world instanceof Storm);
+                    begin(Attempt.beginEarly(request, here()));
                 }
             }
             send.obstacle().ifPresent(obstacle -> blockedSends.remember(request, obstacle));
@@ -261,78 +247,29 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         }
     }
 
+    private boolean isHeldBack(Request request) {
+        String code = request.getCode().getHash();
+        return contested.isContested(code) || contested.hasRivals(code);
+    }
+
     private boolean wouldStartEarly() {
-        return world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean();
+        return world.workload == Workload.HELD_BACK
+                || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
     }
 
-    private Optional<Entry> submit(Request request, long sentAt) throws HomeUnreachable {
-        world.gatewaysBySeed.put(request.getSeed(), new SimulatedSends(world, life, gateway.sends()));
-        Duration wait = world instanceof Storm ? WAITS.get(world.random.nextInt(WAITS.size())) : WAITS.getLast();
-        Optional<Entry> reply = gateway.submit(request, sentAt, wait, obstacle -> {
-            if (!obstacle.getIsOverloaded()) {
-                blockedSends.remember(request, obstacle);
+    /** As a real gateway does, but by polling. */
+    private void startThenAccept(PendingSubmission send) throws HomeUnreachable {
+        begin(Attempt.beginEarly(send.request(), here()));
+        world.time.sleep(CLAIM_PATIENCE);
+        do {
+            while (send.deferralLeft().isPositive()) {
+                world.time.sleep(send.deferralLeft());
             }
-        });
-        reply.filter(Entry::hasEnding).ifPresent(world.record::answered);
-        return reply;
-    }
-
-    private void announce(Entry ended) {
-        admission.learnFrom(ended);
-        world.record.answered(ended);
-        Optional.ofNullable(world.gatewaysBySeed.get(ended.getRequest().getSeed()))
-                .ifPresent(to -> to.announce(ended));
-    }
-
-    @Override
-    public void startHedge(Request request, Duration age, boolean mayAwaitCommit) {
-        startEarly(request, age, mayAwaitCommit);
-    }
-
-    @Override
-    public boolean admitBackground(String code) {
-        return true;
-    }
-
-    @Override
-    public boolean admitQuestion() {
-        return true;
-    }
-
-    @Override
-    public void observeCommit(Request request, Duration latency) {}
-
-    @Override
-    public void learnFrom(Entry ended) {
-        admission.learnFrom(ended);
-    }
-
-    @Override
-    public void forget(Request request) {}
-
-    @Override
-    public boolean isInBurst(Request request) {
-        return world.random.nextBoolean();
-    }
-
-    @Override
-    public boolean hasRivals(String code) {
-        return contested.hasRivals(code);
-    }
-
-    @Override
-    public Duration lag() {
-        return Duration.ZERO;
-    }
-
-    @Override
-    public void startEarly(Request request, Duration age, boolean mayAwaitCommit) {
-        begin(Attempt.beginEarly(request, here(), age, mayAwaitCommit));
-    }
-
-    @Override
-    public boolean isCrowdedBy(String code) {
-        return contested.isContested(code);
+        } while (contested.isContested(send.request().getCode().getHash())
+                ? send.deferOrRefuse()
+                : send.deferUnheard());
+        var _ = send.acceptFirst();
+        awaitHome(send);
     }
 
     private boolean isAdmitted(Request request) {
@@ -344,10 +281,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
-        SimulatedSends real = world.gatewaysBySeed.get(request.getSeed());
-        if (real != null) {
-            return real.claim(request, first);
-        }
         world.time.sleep(world.network.latency());
         for (SimulatedNode gateway : world.nodes) {
             PendingSubmission send = gateway.sends.get(request.getSeed());
@@ -407,20 +340,23 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                         cancel(attempt);
                     }
                 }
-            } else if (holder == this && world.workload != Workload.HELD_BACK && !attempt.waitsForKey()) {
-                world.time.spawn(life, () -> tellGateway(attempt, FirstStep.getDefaultInstance()));
+            } else if (holder == this && world.workload != Workload.HELD_BACK) {
+                world.time.spawn(life, () -> reportToGateway(attempt));
             }
         }
     }
 
-    private void tellGateway(Attempt attempt, FirstStep word) {
+    private void reportToGateway(Attempt attempt) {
+        FirstStep report = world.workload == Workload.HELD_BACK || attempt.waitsForKey()
+                ? contested.reportOf(attempt)
+                : FirstStep.getDefaultInstance();
         if (world.reportDelay.isPositive()) {
             world.time.sleep(world.network.upTo(world.reportDelay));
         }
-        claim(attempt.request(), word).ifPresent(acceptance -> {
+        claim(attempt.request(), report).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
-            } else {
+            } else if (!acceptance.getIsDeferred()) {
                 cancel(attempt);
             }
         });
@@ -435,10 +371,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
 
     @Override
     public Duration usualCpu(String code) {
-        // Only a function that is known to compute is hedged.
-        return world instanceof Storm && world.workload == Workload.HELD_BACK
-                ? Duration.ofNanos(1)
-                : admission.usualCpu(code);
+        return admission.usualCpu(code);
     }
 
     @Override
@@ -464,15 +397,12 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
-        attempt.announceThrough(this::announce);
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
-        CrashSuspects.Note note = suspects.noteRunOf(attempt.id());
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
-                    .ifPresent(this::announce);
+                    .ifPresent(admission::learnFrom);
             attempts.remove(attempt);
-            note.close();
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
                 excused.add(attempt.number());
             }

@@ -38,7 +38,6 @@ abstract class Simulation {
     final SimulatedHomes homes;
     final RunRecord record;
     final SimulatedNode[] nodes;
-    final Map<Long, SimulatedSends> gatewaysBySeed = new HashMap<>();
     final Map<Long, Queue<TaskReport>> inboxesByRun = new HashMap<>();
 
     /** For the machines of the nodes that start from now on. */
@@ -53,7 +52,7 @@ abstract class Simulation {
     /** Of the requests for a turn, by leaders that are swamped. */
     double shareOfTurnsShed;
 
-    /** Whether gateways heed the reports of nodes that have crashed. Nothing but the bound on a deadly function may rely on it. */
+    /** A gateway does so only for an id that a client can send again. Nothing but the bound on a deadly function may rely on it. */
     boolean countsEarlyRuns;
 
     private long sweptAt;
@@ -150,6 +149,6 @@ abstract class Simulation {
 
     final void restart(int node) {
         nodes[node].life.killed = true;
-        nodes[node] = nodes[node].successor();
+        nodes[node] = new SimulatedNode(this);
     }
 }

@@ -87,9 +87,6 @@ class ClientLibrariesTest {
                     call(language, List.of(proxy.url()), AMPLE, "append", calls).getFirst();
 
             assertThat(ending).startsWith("OutcomeUnknown ");
-            assertThat(proxy.preferences())
-                    .extracting(preference -> preference.endsWith(", resend"))
-                    .containsExactly(false, true);
             assertThat(cluster.client().find(ending.split(" ")[1]).status()).isEqualTo(200);
             assertThat(call(language, List.of(proxy.url()), AMPLE, "append", calls))
                     .containsExactly("Refused 401");
