@@ -1,5 +1,7 @@
 # A plain key is answered after two log entries
 
+**This was built, and taken out again,** only because it rests on [entry 3451](3451-a-slow-call-speaks-once.md). Commit 926e4679 has it.
+
 ## The problem
 
 A plain `Idempotency-Key` has its home away from the call's output. So the call took a plan, a write and a finish, one after another. The plan holds the ending, and after the write nothing can change it.

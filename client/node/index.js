@@ -71,9 +71,10 @@ export class DriftwoodClient {
     return `${randomUUID()}@${createHash("sha256").update(output).digest("hex").slice(0, 16)}`;
   }
 
-  async invoke(name, args = {}, id = this.newId(args)) {
+  async invoke(name, args = {}, namedId = undefined) {
+    const id = namedId === undefined ? this.newId(args) : namedId;
     const retries = new RetrySchedule(this.#timeoutMs);
-    const accepted = await this.#send(name, args, id, `wait=${WAIT_AT_A_NODE_S}`, retries);
+    const accepted = await this.#send(name, args, id, `wait=${WAIT_AT_A_NODE_S}${namedId === undefined ? ", first-send" : ""}`, retries);
     return accepted.state === "pending" ? this.#wait(id, retries) : accepted;
   }
 
@@ -103,6 +104,7 @@ export class DriftwoodClient {
       // The id names another request, so none of these sends was accepted.
       if (reply.refusal.status === 409) throw reply.refusal;
       mayBeAccepted ||= reply.isInDoubt;
+      headers.Prefer = headers.Prefer.replace(", first-send", "");
       if (!isWorthRetrying(reply.refusal) || !(await retries.pause(reply.retryAfterMs))) {
         throw mayBeAccepted ? new OutcomeUnknownError(id, reply.refusal.message) : reply.refusal;
       }

@@ -30,7 +30,7 @@ public record InvocationRequest(
     /**
      * @param isBackground whether it gives way to the calls that somebody waits for
      * @param notifyUrl where its record is posted once it has ended, or empty
-     * @param hasFreshId whether this node has just made the id, so that no earlier send can have had it
+     * @param hasFreshId whether this node or its client has just made the id, so that no earlier send can have had it
      */
     public record Handling(boolean isBackground, String notifyUrl, boolean hasFreshId) {
         public static final Handling USUAL = new Handling(false, "", false);

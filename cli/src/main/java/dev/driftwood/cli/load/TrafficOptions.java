@@ -29,10 +29,14 @@ public final class TrafficOptions {
      * Saves two of a call's three commits. It is off so that a load tests the dearer path: use it to size a cluster for the shipped
      * clients, which route their ids (journal 2012).
      */
-    @Option(names = "--routed-keys", description = "Route each invocation's id to its output.")
-    boolean routesIds;
+    @Option(names = "--plain-keys", description = "Do not route the invocations' ids to their outputs.")
+    boolean hasPlainKeys;
+
+    /** Scripts written for 0.2.0 ask for what is now the default. */
+    @Option(names = "--routed-keys", hidden = true)
+    boolean hasRoutedKeys;
 
     public Traffic traffic() {
-        return new Traffic(steps, zipf, readBack, recorded, routesIds);
+        return new Traffic(steps, zipf, readBack, recorded, hasRoutedKeys || !hasPlainKeys);
     }
 }

@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -31,6 +33,7 @@ final class UnreliableProxy implements AutoCloseable {
 
     private final HttpServer server;
     private final AtomicInteger requests = new AtomicInteger();
+    private final List<String> preferences = new CopyOnWriteArrayList<>();
 
     /** @param mishaps by the number of the request */
     UnreliableProxy(NodeClient node, IntFunction<Mishap> mishaps) throws IOException {
@@ -38,10 +41,15 @@ final class UnreliableProxy implements AutoCloseable {
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/", exchange -> {
             try (exchange) {
+                preferences.addAll(exchange.getRequestHeaders().getOrDefault("Prefer", List.of()));
                 serve(exchange, node, mishaps.apply(requests.getAndIncrement()));
             }
         });
         server.start();
+    }
+
+    List<String> preferences() {
+        return preferences;
     }
 
     URI url() {
