@@ -103,7 +103,7 @@ MEDIA := $(patsubst %.c,%.o,$(wildcard media/*/*.c))
 CFLAGS := -std=gnu2x -O2 -ffp-contract=off -Wall -Wextra -Werror -Imedia
 CFLAGS += $(WITHOUT:%=-DWITHOUT_%)
 OPTIONS := $(BUILD)/objects/without-$(subst $() ,-,$(sort $(WITHOUT)))
-RULES := Makefile $(OPTIONS) $(wildcard sdk/cc sdk/*.[ch] sdk/include/* media/*/*.h codecs/* codecs/*/*)
+RULES := Makefile $(OPTIONS) $(wildcard sdk/cc sdk/*.[ch] sdk/include/* entry/page_start.c media/*/*.h codecs/* codecs/*/*)
 WASM := $(BUILD)/objects/wasm
 NATIVE := $(BUILD)/objects/native
 
@@ -125,6 +125,9 @@ $(WASM)/libmedia.a: $(MEDIA:%=$(WASM)/%)
 # dav1d keeps more on the stack than the SDK's usual 256 KiB.
 LARGE_STACK := -Wl,-z,stack-size=1048576
 
+# These link the C library first and entry/page_start.c last, so that few pages change before they move.
+is_picture = $(filter thumbnail,$(call family,$*))
+
 # Only a function that is named main may end without returning a value.
 $(WASM)/shipped/%.o: shipped/%.c $(RULES) | $$(call prefixes,$$(CODECS_$$*))
 	mkdir -p $(@D)
@@ -134,9 +137,11 @@ $(BUILD)/functions/%.wasm: entry/main.c $$(addprefix $(WASM)/shipped/,$$(addsuff
     | $$(call prefixes,$$(call family_codecs,$$*))
 	mkdir -p $(@D)
 	echo "  wasm    $*" >&2
-	sdk/cc $(CFLAGS) '-DMEMBERS=$(patsubst %,EACH(%),$(call family,$*))' -DCHOSEN=$* $^ $(patsubst %,-L%/lib,$|) \
+	sdk/cc $(CFLAGS) '-DMEMBERS=$(patsubst %,EACH(%),$(call family,$*))' -DCHOSEN=$* $(if $(is_picture),-lc) \
+	  $^ $(patsubst %,-L%/lib,$|) \
 	  $(foreach member,$(call family,$*),$(call libraries,$(member))) -Wl,-soname=$(firstword $(call family,$*)) \
-	  $(if $(filter dav1d,$(call family_codecs,$*)),$(LARGE_STACK)) -o $@
+	  $(if $(filter dav1d,$(call family_codecs,$*)),$(LARGE_STACK)) \
+	  $(if $(is_picture),entry/page_start.c) -o $@
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # The picture library of the SDK is one archive, which holds its codecs too.

@@ -754,6 +754,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [1330](1330-chained-opus-was-decoded-with-the-first-header.md) | Every Opus stream of a chain was decoded with the first one's header |
 | [1331](1331-an-animation-did-not-declare-its-alpha.md) | An animated WebP did not say that it is transparent |
 | [3500](3500-derived-heif-pictures-were-refused.md) | Derived HEIF pictures were refused |
+| [3590](3590-the-allocator-lay-across-two-pages.md) | The allocator lay across two pages |
 
 ## The checks themselves
 
