@@ -38,12 +38,7 @@ class PartialRestoreTest {
     static void fill() {
         source = start(OLD);
         List.of("plain", "kept").forEach(bucket -> source.createBucket(bucket).orThrow());
-        source.send(
-                        "PUT",
-                        "/kept?versioning",
-                        BodyPublishers.ofString(
-                                "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
-                .orThrow();
+        setVersioning("kept", "Enabled");
         List.of("flipped", "short", "missing", "sound")
                 .forEach(key -> source.put("plain/" + key, key).orThrow());
         List.of("first", "second", "third")
@@ -161,6 +156,31 @@ class PartialRestoreTest {
     }
 
     @Test
+    void aPrefixDestroysNoOldVersionWhileVersioningIsSuspended() {
+        source.createBucket("paused").orThrow();
+        source.put("paused/hidden", "backed up").orThrow();
+        source.put("paused/lost", "backed up").orThrow();
+        backUp();
+        source.delete("paused/lost").orThrow();
+        source.put("paused/hidden", "in no backup").orThrow();
+        setVersioning("paused", "Enabled");
+        source.delete("paused/hidden").orThrow();
+        setVersioning("paused", "Suspended");
+        String[] restore = {"restore", "--from", place.toString(), "--prefix", "paused"};
+
+        Terminal.Result result = OLD.run(Terminal.command(restore), Map.of());
+
+        assertThat(source.send("GET", "/paused/hidden?versionId=null").text()).isEqualTo("in no backup");
+        assertThat(source.get("paused/lost").text()).isEqualTo("backed up");
+        assertThat(result.status()).isEqualTo(1);
+        assertThat(result.err()).contains("paused/hidden", "Enable versioning");
+
+        setVersioning("paused", "Enabled");
+        OLD.succeeds(restore);
+        assertThat(source.get("paused/hidden").text()).isEqualTo("backed up");
+    }
+
+    @Test
     void aWriteThatLandsWhileTheBytesArriveWins() {
         // More than the sockets' buffers hold, so the node has begun to read the bytes when the other write is sent.
         byte[] bytes = new byte[24 << 20];
@@ -195,6 +215,12 @@ class PartialRestoreTest {
         return LocalCluster.createDetached(terminal.dir(), ClusterSpec.of(1, 0))
                 .start()
                 .client();
+    }
+
+    private static void setVersioning(String bucket, String status) {
+        String body = "<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>";
+        source.send("PUT", "/" + bucket + "?versioning", BodyPublishers.ofString(body))
+                .orThrow();
     }
 
     private void backUp() {

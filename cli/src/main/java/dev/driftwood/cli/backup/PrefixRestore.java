@@ -4,6 +4,7 @@ import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -19,6 +20,8 @@ record PrefixRestore(Nodes nodes, RestoreSource source) {
         PRESENT,
         /** The backup has it as deleted. */
         DELETED,
+        /** While versioning is suspended, a write would destroy the key's old version that has no id. */
+        WOULD_DESTROY,
         LOST
     }
 
@@ -26,21 +29,31 @@ record PrefixRestore(Nodes nodes, RestoreSource source) {
         if (nodes.send(node -> node.head(bucket)).status() == 404) {
             throw new CommandException("this cluster has no bucket " + bucket + ". Create it first");
         }
+        boolean isSuspended = Replies.require(
+                        nodes.send(node -> node.send("GET", NodeClient.path(bucket) + "?versioning")))
+                .text()
+                .contains("<Status>Suspended<");
         try (var progress = new Progress("went through", " so far")) {
             return source.objects(which)
                     .map(List::getFirst)
                     .peek(newest -> progress.add(newest.version()))
-                    .gather(nodes.concurrently(this::restore))
+                    .gather(nodes.concurrently(newest -> restore(newest, isSuspended)))
                     .collect(Collectors.groupingBy(outcome -> outcome, Collectors.counting()));
         }
     }
 
-    private Outcome restore(SavedVersion newest) {
+    private Outcome restore(SavedVersion newest, boolean isSuspended) {
         if (newest.version().isDeleteMarker()) {
             return Outcome.DELETED;
         }
         if (nodes.send(node -> node.head(newest.object())).ok()) {
             return Outcome.PRESENT;
+        }
+        if (isSuspended
+                && nodes.versionsOf(newest.bucket(), newest.version().key()).stream()
+                        .anyMatch(old -> old.versionId() == 0 && !old.isDeleteMarker())) {
+            System.err.println("driftwood: " + Json.compact(newest.object()) + " has an old version without an id");
+            return Outcome.WOULD_DESTROY;
         }
         if ((newest.version().noncurrentMillis() != 0 && source.manifest().lacksAVersionOf(newest.object()))
                 || !source.check(newest)) {

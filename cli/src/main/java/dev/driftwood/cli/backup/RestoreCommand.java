@@ -158,6 +158,10 @@ public final class RestoreCommand implements Runnable {
                     + result.present() + " present and left alone.");
             printUnreadable(result.unreadable());
         });
+        if (counts.containsKey(PrefixRestore.Outcome.WOULD_DESTROY)) {
+            throw new CommandException(
+                    "a write would destroy the old versions that are named above. Enable versioning, and run this again");
+        }
         if (!result.damaged().isEmpty() || !result.unreadable().isEmpty()) {
             throw new CommandException("the backup was not whole. Try another with --backup for what is named above");
         }
