@@ -76,6 +76,7 @@ public enum FormatVersion {
     V46("e9567a2125d7", "Salvage, checks of bans, early runs, the last ballast, and the pages of renditions"),
     V47("70b2a05e0036", "Scans of staged rows, older failures, deletes of nothing, and first deployments"),
     V48("cb7b053859bf", "No format. It marks the commands and folders that were written after the release of V47"),
+    V49("7ba0313be198", "Kept deletes, a source's deletion in commits, one table of peers, and relays of look-ups"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
