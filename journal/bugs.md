@@ -333,6 +333,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | | The bug |
 |---|---|
 | [3255](3255-a-valid-delete-always-deletes.md) | A guard against moves onto themselves refused valid deletes, and still lost objects |
+| [3550](3550-what-an-outside-test-of-the-fixes-found.md) | Kept deletes can go too early, and other finds of an outside test |
 | [137](137-certs-overwrote-the-key.md) | `certs` overwrote the only `ca.key` |
 | [138](138-a-partial-revival-said-nothing-changed.md) | A revival that was partly done said that nothing had changed |
 | [140](140-a-cut-tail-forgot-a-move.md) | A replica whose tail was cut forgot a finished move |
