@@ -1,5 +1,7 @@
 # A crash is reported afterwards, and no run is logged before
 
+**This was built, and taken out again.** Commit f0daa55b has it, and [the end of this entry](#why-it-was-taken-out) says why.
+
 ## The problem
 
 [Entry 2804](2804-an-early-run-is-counted.md) had home log each run of a named id before it began, so that a function which kills its node could not do so for each resend. That doubled the log entries of the common call,
@@ -44,3 +46,13 @@ Slow disks refuse less again. In the simulator, with commits of 5 s, 541 of 1,20
 - An unmarked resend of a recorded call runs again until it learns of the record. `SpeculationBudget` has its account of those back, and looks ids up while they are common.
 - A marked resend cannot be refused for the queue that it will meet. There are only as many as a dead gateway had open calls.
 - `V47RunNotes` stays, so that old entries apply exactly as they did. Its rows are never removed, and are at most 65,536 in a shard.
+
+## Why it was taken out
+
+The looser bound is a weaker promise, and I was wrong to take it for a cost. `DeadlyFunctionTest` hid it, since its nodes restart in no time. With 24 simulated nodes that stay down for 30 s, unmarked resends each second killed 23 or 24,
+where the logged note allows 2 (`SlowRestartsTest`). The victim dies before it has sent anything, so no rule without a message can know the id sooner.
+
+The note is back in the log, for triggers too. A send that says `Prefer: first-send` needs none, since a client that lied could as well take a new id. The shipped clients and the benchmarks say it for the ids that they have just made.
+Those calls take the path that was measured above, which was not measured again. Any other named id costs what it did, and the figures of entries 3451 and 3452 are one entry too low for it.
+
+Next I would have two of home's holders keep the note in memory, which costs a round trip and no sync.

@@ -28,6 +28,8 @@ The storms check that each early answer equals the record that home makes later.
 That is 0.36 to 0.58 of the wait. Entry 3450 alone gave 0.41 to 0.78, on quieter cores. So this step's own gain, which by count is one commit of three, was not told from the noise.
 `ExactlyOnceTest` shows the answer arriving while Finish is held up.
 
+That counts a first send. Any other named id has [its early run noted](3450-a-crash-is-reported-afterwards.md#why-it-was-taken-out) before, so it waits for three entries, in place of four.
+
 ## The cost
 
 The third entry is still written, so no CPU is saved. If the coordinator dies with a marked round while the key's shard is down, a look-up gets 503 and a resend `unknown`, where both said `pending`.

@@ -142,7 +142,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2020](2020-a-turn-outlasts-its-commit.md) | A turn outlasts its commit, and a call with rivals is accepted with it | |
 | [2061](2061-least-slack-first.md) | The cores go to the call with the least slack | |
 | [2062](2062-what-is-left-of-a-calls-cost.md) | What is left of a call's cost | |
-| [3450](3450-a-crash-is-reported-afterwards.md) | A crash is reported afterwards, and no run is logged before | |
+| [3450](3450-a-crash-is-reported-afterwards.md) | A crash is reported afterwards, and no run is logged before: built, and taken out | |
 | [3451](3451-a-slow-call-speaks-once.md) | A slow call speaks once, and the gateway still proposes | |
 | [3452](3452-an-answer-after-two-entries.md) | A plain key is answered after two log entries | |
 

@@ -71,9 +71,10 @@ export class DriftwoodClient {
     return `${randomUUID()}@${createHash("sha256").update(output).digest("hex").slice(0, 16)}`;
   }
 
-  async invoke(name, args = {}, id = this.newId(args)) {
+  async invoke(name, args = {}, namedId = undefined) {
+    const id = namedId === undefined ? this.newId(args) : namedId;
     const retries = new RetrySchedule(this.#timeoutMs);
-    const accepted = await this.#send(name, args, id, `wait=${WAIT_AT_A_NODE_S}`, retries);
+    const accepted = await this.#send(name, args, id, `wait=${WAIT_AT_A_NODE_S}${namedId === undefined ? ", first-send" : ""}`, retries);
     return accepted.state === "pending" ? this.#wait(id, retries) : accepted;
   }
 
@@ -102,9 +103,8 @@ export class DriftwoodClient {
       if (reply.record) return reply.record;
       // The id names another request, so none of these sends was accepted.
       if (reply.refusal.status === 409) throw reply.refusal;
-      // A send whose fate is unknown may have killed its node, so the next one is counted before it runs.
-      if (reply.isInDoubt && !mayBeAccepted) headers.Prefer += ", resend";
       mayBeAccepted ||= reply.isInDoubt;
+      headers.Prefer = headers.Prefer.replace(", first-send", "");
       if (!isWorthRetrying(reply.refusal) || !(await retries.pause(reply.retryAfterMs))) {
         throw mayBeAccepted ? new OutcomeUnknownError(id, reply.refusal.message) : reply.refusal;
       }

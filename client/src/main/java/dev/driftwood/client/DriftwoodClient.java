@@ -134,7 +134,7 @@ public final class DriftwoodClient {
 
     /** Runs the function once, and returns when it has succeeded or failed. */
     public Invocation invoke(String function, Object arguments) throws DriftwoodException, InterruptedException {
-        return invoke(function, arguments, newId(arguments));
+        return invoke(function, arguments, newId(arguments), true);
     }
 
     /**
@@ -144,15 +144,20 @@ public final class DriftwoodClient {
      */
     public Invocation invoke(String function, Object arguments, String id)
             throws DriftwoodException, InterruptedException {
+        return invoke(function, arguments, id, false);
+    }
+
+    private Invocation invoke(String function, Object arguments, String id, boolean isNewId)
+            throws DriftwoodException, InterruptedException {
         var retries = new RetrySchedule(timeout);
-        Invocation accepted = send(function, arguments, id, "wait=" + WAIT_AT_A_NODE.toSeconds(), retries);
+        Invocation accepted = send(function, arguments, id, isNewId, "wait=" + WAIT_AT_A_NODE.toSeconds(), retries);
         return accepted.hasEnded() ? accepted : await(id, retries);
     }
 
     /** Returns as soon as the invocation is accepted. It will then end whether or not anybody {@link #await}s it. */
     public Invocation submit(String function, Object arguments, String id)
             throws DriftwoodException, InterruptedException {
-        return send(function, arguments, id, "respond-async", new RetrySchedule(timeout));
+        return send(function, arguments, id, false, "respond-async", new RetrySchedule(timeout));
     }
 
     /** Waits for an accepted invocation to succeed or fail. */
@@ -165,7 +170,8 @@ public final class DriftwoodClient {
         return find(id, new RetrySchedule(timeout));
     }
 
-    private Invocation send(String function, Object arguments, String id, String preference, RetrySchedule retries)
+    private Invocation send(
+            String function, Object arguments, String id, boolean isNewId, String preference, RetrySchedule retries)
             throws DriftwoodException, InterruptedException {
         if (!ID.matcher(id).matches()) {
             throw new IllegalArgumentException(
@@ -176,12 +182,19 @@ public final class DriftwoodClient {
         var named = new HashMap<>(callHeaders);
         named.put("Idempotency-Key", id);
         named.merge("Prefer", preference, (first, second) -> first + ", " + second);
+        String[] headers = named.entrySet().stream()
+                .flatMap(header -> Stream.of(header.getKey(), header.getValue()))
+                .toArray(String[]::new);
+        String[] firstHeaders = Stream.of(headers)
+                .map(text -> isNewId && text.equals(named.get("Prefer")) ? text + ", first-send" : text)
+                .toArray(String[]::new);
         boolean mayBeAccepted = false;
-        for (int node = firstNode.getAsInt(); ; node++) {
+        int first = firstNode.getAsInt();
+        for (int node = first; ; node++) {
             RefusedException last;
             Duration retryAfter = Duration.ZERO;
             try {
-                Reply reply = exchange(node, retries, "POST", path, body, headersOf(named, mayBeAccepted));
+                Reply reply = exchange(node, retries, "POST", path, body, node == first ? firstHeaders : headers);
                 if (reply.hasRecord()) {
                     return new Invocation(reply.json());
                 }
@@ -204,17 +217,6 @@ public final class DriftwoodClient {
                 throw mayBeAccepted ? new OutcomeUnknownException(id, last.getMessage()) : last;
             }
         }
-    }
-
-    /** A send whose fate is unknown may have killed its node, so the next one is counted before it runs. */
-    private static String[] headersOf(Map<String, String> named, boolean isResend) {
-        return named.entrySet().stream()
-                .flatMap(header -> Stream.of(
-                        header.getKey(),
-                        isResend && header.getKey().equals("Prefer")
-                                ? header.getValue() + ", resend"
-                                : header.getValue()))
-                .toArray(String[]::new);
     }
 
     private Invocation await(String id, RetrySchedule retries) throws OutcomeUnknownException, InterruptedException {

@@ -136,6 +136,11 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
         return invoke(function, arguments, "Idempotency-Key", id);
     }
 
+    /** The same for an id that has never been sent. */
+    public InvocationReply invokeAsNew(String id, String function, Object arguments) {
+        return invoke(function, arguments, "Idempotency-Key", id, "Prefer", "first-send");
+    }
+
     /** Invokes under an idempotency key, and returns on acceptance. */
     public InvocationReply submitAs(String id, String function, Object arguments) {
         return invoke(function, arguments, "Idempotency-Key", id, "Prefer", "respond-async");

@@ -30,9 +30,9 @@ public record InvocationRequest(
     /**
      * @param isBackground whether it gives way to the calls that somebody waits for
      * @param notifyUrl where its record is posted once it has ended, or empty
-     * @param isResend whether its client says that an earlier send of the id got no reply
+     * @param hasFreshId whether this node or its client has just made the id, so that no earlier send can have had it
      */
-    public record Handling(boolean isBackground, String notifyUrl, boolean isResend) {
+    public record Handling(boolean isBackground, String notifyUrl, boolean hasFreshId) {
         public static final Handling USUAL = new Handling(false, "", false);
     }
 
@@ -49,6 +49,11 @@ public record InvocationRequest(
 
     public InvocationRequest(String id, String function, String arguments, Grants callersGrants) {
         this(id, function, arguments, callersGrants, Optional.empty(), "", "");
+    }
+
+    /** Each rendition is computed under a fresh id. */
+    boolean mayBeAResend() {
+        return !handling.hasFreshId() && rendition.isEmpty();
     }
 
     /**

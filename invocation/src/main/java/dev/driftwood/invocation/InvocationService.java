@@ -24,6 +24,7 @@ import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RevivedHomeSurvey;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
@@ -31,7 +32,6 @@ import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
-import dev.driftwood.invocation.host.CrashReports;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.ForkTaskRouter;
 import dev.driftwood.invocation.host.HomeRecoverySupervisor;
@@ -134,8 +134,6 @@ public final class InvocationService implements AutoCloseable {
     private final PeriodicTask surveys;
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
-    private final CrashReports crashReports;
-    private final MapCache maps;
     private final SlowStart slowStart;
     private final AttemptHeartbeats attemptHeartbeats;
     private final RankClockGossip rankGossip;
@@ -172,10 +170,8 @@ public final class InvocationService implements AutoCloseable {
         breaker = new ShardCircuitBreaker(
                 new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var sends = new WaitingSends(memory, clock);
+        var sends = new WaitingSends(homes, memory, clock, Thread::startVirtualThread);
         var claims = new EarlyAttemptClaimService(transport, sends);
-        crashReports = new CrashReports(transport, clock);
-        maps = cluster.maps();
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
@@ -236,7 +232,6 @@ public final class InvocationService implements AutoCloseable {
                 admission,
                 reuse,
                 attemptHeartbeats,
-                crashReports.suspects(),
                 announce);
         var ranks = new RankClock(clock, Instant.now());
         rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
@@ -282,7 +277,7 @@ public final class InvocationService implements AutoCloseable {
                         statistics,
                         tracing,
                         new SpeculationBudget(),
-                        crashReports.suspects(),
+                        new SecondSends(homes, clock),
                         clock),
                 new ResendThrottle(
                         slowStart::isCold,
@@ -340,7 +335,6 @@ public final class InvocationService implements AutoCloseable {
 
     /** Call it once, when this node's replicas are running, so that it takes no time from them. It waits. */
     public void warmUp() {
-        crashReports.send(maps.current().members());
         warmUp.run();
         if (slowStart.isCold()) {
             controller.beginSlowStart();
@@ -441,6 +435,5 @@ public final class InvocationService implements AutoCloseable {
         functions.close();
         guestMemoryPool.close();
         tracing.close();
-        crashReports.close();
     }
 }

@@ -50,7 +50,7 @@ final class SendAdmission {
             Request request,
             long arrivedAtNanos,
             boolean isNewWork,
-            boolean isResend,
+            boolean mayBeAResend,
             Optional<Blocked> knownObstacle,
             Budget.Lease place)
             implements AutoCloseable {
@@ -169,12 +169,7 @@ final class SendAdmission {
                 : Optional.of(described).filter(_ -> knownObstacle.isEmpty() || host.admitQuestion());
         return admitted.isPresent()
                 ? new Admitted(new Permit(
-                        admitted.get(),
-                        arrivedAtNanos,
-                        isNewWork,
-                        request.handling().isResend(),
-                        knownObstacle,
-                        place))
+                        admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))
                 : OVERLOADED;
     }
 

@@ -9,7 +9,7 @@ import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
-import dev.driftwood.invocation.host.CrashSuspects;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
@@ -32,7 +32,7 @@ record Submitter(
         InvocationStatistics statistics,
         Tracing tracing,
         SpeculationBudget speculation,
-        CrashSuspects suspects,
+        SecondSends secondSends,
         MonotonicClock clock) {
     /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
     private static final Duration FIRST_ASK_WHEN_JOINED = Duration.ofMillis(10);
@@ -62,7 +62,7 @@ record Submitter(
         var send =
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
         try (WaitingSends.Waiter waiter = sends.expect(send)) {
-            boolean startsEarly = startsEarly(permit, wait);
+            boolean startsEarly = startsEarly(permit, send, wait);
             Deadline overdueAt =
                     Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
             if (startsEarly) {
@@ -105,7 +105,6 @@ record Submitter(
 
     private void learnFrom(Verdict accepted, Entry entry) {
         if (!accepted.getGranted()) {
-            speculation.sawRepeat(Duration.ofNanos(entry.getEnding().getCpuMicros() * 1000));
             return;
         }
         speculation.sawNew();
@@ -120,18 +119,13 @@ record Submitter(
         }
     }
 
-    /**
-     * Accepting each send first would leave no way to refuse it. But only an accepted run counts among the attempts, so a send goes
-     * that way if an earlier one may have killed its node. Where resends are common, a look-up tells them from new calls.
-     */
-    private boolean startsEarly(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
-        String id = permit.request().getId();
+    /** Accepting each send first would leave no way to refuse it. */
+    private boolean startsEarly(SendAdmission.Permit permit, PendingSubmission send, Duration wait)
+            throws HomeUnreachable {
         // The breaker is asked first, since that is also what makes it probe the shards that no call has met.
         return permit.knownObstacle().isEmpty()
                 && (breaker.isAnyOpen() || isWorthStartingEarly(permit, wait) || mayHaveToBeRefused(permit.request()))
-                && !permit.isResend()
-                && !suspects.includes(id)
-                && (speculation.mayStartEarly() || homes.find(id).isEmpty());
+                && (!permit.mayBeAResend() || secondSends.countEarlyRun(send, isHeldBack(permit.request())));
     }
 
     private static boolean waitsForTheEnd(Duration wait) {

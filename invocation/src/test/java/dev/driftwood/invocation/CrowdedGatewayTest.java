@@ -10,10 +10,12 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
-import dev.driftwood.invocation.host.CrashSuspects;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
@@ -32,23 +34,19 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.Transport;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A function's calls fill the gateway's own node, and no attempt reports to it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -58,7 +56,6 @@ class CrowdedGatewayTest {
     private final WorkerPool pool = new WorkerPool(1);
     private final AttemptTrace.Stop here = new AttemptTrace.Stop("node", new FunctionProfiles());
     private final HomeClient homes = new MemoryHome().homes();
-    private final CrashSuspects suspects = new CrashSuspects(LongBuffer.allocate(8));
     private final CompletableFuture<Step> end = new CompletableFuture<>();
 
     @Test
@@ -80,30 +77,31 @@ class CrowdedGatewayTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSendOfAnIdThatMayHaveKilledANodeIsAcceptedBeforeItRuns(boolean doesItsClientSaySo, @TempDir Path folder)
+    /** A run of the id has left no word, and may have killed its node. */
+    @Test
+    void soIsAResendOfAnIdThatHasRunEarlyUntilAtLastItIsAcceptedBeforeItRunsAgain(@TempDir Path folder)
             throws Exception {
-        Request send = Request.newBuilder()
-                .setId("id")
-                .setSeed(1)
-                .setGateway(LoneTransport.SELF.toString())
-                .build();
-        if (!doesItsClientSaySo) {
-            suspects.add(List.of(KeyHash.of("id").value()));
-        }
+        Request.Builder send = Request.newBuilder().setId("id").setGateway(LoneTransport.SELF.toString());
+        assertThat(new PendingSubmission(homes, send.setSeed(1).build(), () -> Duration.ZERO).countEarlyRun())
+                .isTrue();
         var memory = new Budget("functions", 1 << 20);
         try (Transport transport = LoneTransport.open();
                 var guestMemoryPool = new GuestMemoryPool(memory, new SpillFolder(folder, 0), pool);
                 Budget.Lease place = memory.tryTake(1).orElseThrow()) {
             crowd(guestMemoryPool);
             var clock = new VirtualClock(0);
-            var permit =
-                    new SendAdmission.Permit(send, clock.nanos(), false, doesItsClientSaySo, Optional.empty(), place);
+            Submitter submitter = crowdedSubmitter(transport, guestMemoryPool, clock);
+            LongFunction<SendAdmission.Permit> resend = seed -> new SendAdmission.Permit(
+                    send.setSeed(seed).build(), clock.nanos(), false, true, Optional.empty(), place);
 
-            var _ = crowdedSubmitter(transport, guestMemoryPool, clock).submit(permit, Duration.ZERO);
+            assertThat(submitter.submit(resend.apply(2), Duration.ZERO)).isInstanceOf(Submitter.Result.Withdrawn.class);
+            assertThat(homes.find("id")).isEmpty();
 
-            assertThat(homes.find("id")).isPresent();
+            clock.sleep(InvocationDeadline.PROMISED_ANSWER);
+            var _ = submitter.submit(resend.apply(3), Duration.ZERO);
+
+            assertThat(homes.find("id").map(entry -> entry.getRequest().getSeed()))
+                    .contains(3L);
         } finally {
             end.complete(Step.Abandoned.CANCELLED);
         }
@@ -138,12 +136,12 @@ class CrowdedGatewayTest {
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
                 meters);
-        var sends = new WaitingSends(new Budget("endings", 1 << 20), clock);
+        var sends = new WaitingSends(homes, new Budget("endings", 1 << 20), clock, Runnable::run);
         var claims = new EarlyAttemptClaimService(transport, sends);
         var sharing = new PrefixSharing(false, 0, transport, null, meters);
         var attemptHeartbeats = new AttemptHeartbeats(transport, null, claims, null, pool);
-        var host = new AttemptExecutor(
-                here, null, null, guestMemoryPool, admission, sharing, attemptHeartbeats, suspects, _ -> {});
+        var host =
+                new AttemptExecutor(here, null, null, guestMemoryPool, admission, sharing, attemptHeartbeats, _ -> {});
         while (!host.isCrowdedBy(CODE.getHash())) {
             Thread.onSpinWait();
         }
@@ -155,7 +153,7 @@ class CrowdedGatewayTest {
                 null,
                 Tracing.OFF,
                 new SpeculationBudget(),
-                suspects,
+                new SecondSends(homes, clock),
                 clock);
     }
 

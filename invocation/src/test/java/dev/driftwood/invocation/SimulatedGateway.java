@@ -4,7 +4,7 @@ import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.host.CrashSuspects;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The real {@link Submitter}, for a node of the simulator. */
@@ -29,17 +30,17 @@ public final class SimulatedGateway {
             HomeClient homes,
             ShardCircuitBreaker breaker,
             GatewayNode node,
-            CrashSuspects suspects,
+            Executor background,
             MonotonicClock clock) {
         submitter = new Submitter(
                 homes,
                 breaker,
                 node,
-                new WaitingSends(memory, clock),
+                new WaitingSends(homes, memory, clock, background),
                 new InvocationStatistics(InstantSource.fixed(Instant.EPOCH), new CompositeMeterRegistry()),
                 Tracing.OFF,
                 new SpeculationBudget(),
-                suspects,
+                new SecondSends(homes, clock),
                 clock);
     }
 
@@ -48,13 +49,14 @@ public final class SimulatedGateway {
     }
 
     /** Returns the record that its client is shown, or nothing if it is refused. */
-    public Optional<Entry> submit(Request request, long arrivedAtNanos, Duration wait, Consumer<Blocked> ifWithdrawn)
+    public Optional<Entry> submit(
+            Request request, long arrivedAtNanos, Duration wait, boolean mayBeAResend, Consumer<Blocked> ifWithdrawn)
             throws HomeUnreachable {
         try (var permit = new SendAdmission.Permit(
                 request,
                 arrivedAtNanos,
                 false,
-                false,
+                mayBeAResend,
                 Optional.empty(),
                 memory.tryTake(1).orElseThrow())) {
             Submitter.Result result = submitter.submit(permit, wait);

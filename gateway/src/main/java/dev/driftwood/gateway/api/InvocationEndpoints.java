@@ -46,7 +46,7 @@ public final class InvocationEndpoints {
     private static final Pattern ID = Pattern.compile("[ -~]{1," + InvocationRequest.MAX_ID_LENGTH + "}");
     private static final Pattern PREFERS_ASYNC = Pattern.compile("(?i)(^|,) *respond-async *($|[,;])");
     private static final Pattern PREFERS_BACKGROUND = Pattern.compile("(?i)(^|,) *background *($|[,;])");
-    private static final Pattern PREFERS_RESEND = Pattern.compile("(?i)(^|,) *resend *($|[,;])");
+    private static final Pattern PREFERS_FIRST_SEND = Pattern.compile("(?i)(^|,) *first-send *($|[,;])");
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
 
     private final Invocations invocations;
@@ -152,7 +152,10 @@ public final class InvocationEndpoints {
         return new InvocationRequest.Handling(
                 PREFERS_BACKGROUND.matcher(request.header("Prefer").orElse("")).find(),
                 receiver.isPresent() ? receivers.check(receiver.get()).toString() : "",
-                PREFERS_RESEND.matcher(request.header("Prefer").orElse("")).find());
+                request.header("Idempotency-Key").isEmpty()
+                        || PREFERS_FIRST_SEND
+                                .matcher(request.header("Prefer").orElse(""))
+                                .find());
     }
 
     /** The JSON with which a look-up by the invocation's own caller is answered. */

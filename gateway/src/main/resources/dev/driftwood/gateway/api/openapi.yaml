@@ -156,7 +156,7 @@ paths:
         - {name: Driftwood-Notify, in: header, description: A URL to which its record is posted once it has ended, schema: {type: string}}
         - name: Prefer
           in: header
-          description: "`respond-async` returns on acceptance; `wait=N` returns after at most N more seconds; `background` gives way to other calls; `resend` says that an earlier send got no reply."
+          description: "`respond-async` returns on acceptance; `wait=N` returns after at most N more seconds; `background` gives way to other calls; `first-send` says that the id has never been sent."
           schema: {type: string}
       requestBody:
         description: The function's arguments, at most 64 KiB. No body means `{}`.

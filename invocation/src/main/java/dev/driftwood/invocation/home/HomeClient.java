@@ -11,6 +11,7 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Counters;
+import dev.driftwood.invocation.wire.EarlyRun;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -208,6 +209,41 @@ public final class HomeClient {
     /** The last that this node has had from the id's home. */
     Stamp stampFor(String id) {
         return stamps.getOrDefault(shardOf.apply(InvocationIds.homeOf(id)), Stamp.getDefaultInstance());
+    }
+
+    /** Returns whether home has counted a run of this send, which may then begin before it is accepted. */
+    boolean beginEarlyRun(Request request, Duration timeLeft) throws HomeUnreachable {
+        var run = EarlyRun.newBuilder()
+                .setId(request.getId())
+                .setSeed(request.getSeed())
+                .setPeriodsKept(retention.periodsKept());
+        try {
+            return commit(
+                            InvocationIds.homeOf(request.getId()),
+                            Command.newBuilder().setBeginEarlyRun(run),
+                            Deadline.after(clock, timeLeft))
+                    .getGranted();
+        } catch (HomeUnreachable e) {
+            if (e.isForLackOfRoom()) {
+                // The send can still join an earlier one.
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** For a send that is refused, and whose attempt is known to be alive. Returns the id's entry, as {@link #find} does. */
+    public Optional<Entry> endEarlyRun(String id, long seed) throws HomeUnreachable {
+        var end = Command.newBuilder()
+                .setEndEarlyRun(EarlyRun.newBuilder().setId(id).setSeed(seed));
+        Deadline deadline = Deadline.after(clock, CALL_PATIENCE);
+        try {
+            return entryWithin(id, commit(InvocationIds.homeOf(id), end, deadline), deadline);
+        } catch (HomeUnreachable e) {
+            throw e.beforeAcceptance();
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(false, e);
+        }
     }
 
     /** Granted if this very send was accepted. The verdict holds the id's entry, unless the stamp is stale. */

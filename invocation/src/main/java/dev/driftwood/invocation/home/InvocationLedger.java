@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
+import dev.driftwood.invocation.wire.EarlyRun;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
@@ -42,7 +43,7 @@ final class InvocationLedger {
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
     private final TriggerDeliveries deliveries;
-    private final V47RunNotes v47Notes;
+    private final EarlyRuns earlyRuns;
     private final CommitLedger commits;
     private final RevivalLedger revivals;
     private final LostDeliveries lostDeliveries;
@@ -52,7 +53,7 @@ final class InvocationLedger {
         this.context = context;
         entries = new LedgerTable.Editor(table);
         deliveries = new TriggerDeliveries(table);
-        v47Notes = new V47RunNotes(table);
+        earlyRuns = new EarlyRuns(table);
         commits = new CommitLedger(table, context);
         revivals = new RevivalLedger(table, context);
         lostDeliveries = new LostDeliveries(table, context);
@@ -69,7 +70,8 @@ final class InvocationLedger {
         return switch (command.getKindCase()) {
             case ACCEPT ->
                 accept(command.getAccept()).toBuilder().setStamp(stamp()).build();
-            case BEGIN_EARLY_RUN, END_EARLY_RUN -> applyV47Note(command);
+            case BEGIN_EARLY_RUN -> beginEarlyRun(command.getBeginEarlyRun());
+            case END_EARLY_RUN -> endEarlyRun(command.getEndEarlyRun());
             case END -> step(command, entry -> commits.end(entry, command.getEnd()));
             case PLAN -> step(command, entry -> commits.plan(entry, command.getPlan()));
             case DECIDE -> step(command, entry -> commits.decide(entry, command.getDecide()));
@@ -113,14 +115,20 @@ final class InvocationLedger {
         return DENIED;
     }
 
-    /** Whoever proposed it has stopped, so its verdict goes nowhere. */
-    private Verdict applyV47Note(Command command) {
-        if (command.hasEndEarlyRun()) {
-            v47Notes.end(command.getEndEarlyRun());
-        } else if (entries.named(command.getBeginEarlyRun().getId()).isEmpty()) {
-            v47Notes.begin(command.getBeginEarlyRun());
-        }
-        return DENIED;
+    private Verdict beginEarlyRun(EarlyRun run) {
+        return Verdict.newBuilder()
+                .setGranted(entries.named(run.getId()).isEmpty() && earlyRuns.begin(run))
+                .build();
+    }
+
+    /** It answers as a look-up of the id would. */
+    private Verdict endEarlyRun(EarlyRun run) {
+        earlyRuns.end(run);
+        return entries.isSureOf(run.getId(), context)
+                ? entries.named(run.getId())
+                        .map(entry -> within(SMALL_ENTRY_BYTES, verdict(false, entry)))
+                        .orElse(DENIED)
+                : AWAITS_SURVEY;
     }
 
     /** Granted to the one send that made the entry. Every other send of the id is shown the entry. */
@@ -133,7 +141,7 @@ final class InvocationLedger {
         if (known.isEmpty() && !deliveries.begin(request)) {
             return DENIED;
         }
-        v47Notes.forget(request.getId());
+        earlyRuns.forget(request.getId());
         Entry entry = known.orElseGet(() -> lostDeliveries.endIfActedOn(entries.add(Entry.newBuilder()
                 .setSeries(entries.seriesIn(context))
                 .setRequest(request)

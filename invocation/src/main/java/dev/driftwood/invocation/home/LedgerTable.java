@@ -36,7 +36,7 @@ import java.util.stream.StreamSupport;
  *   'a' | account                bytes:8, of its ended entries, while it has any
  *   'd' | subscription:8         epoch:8, of the last revival after which some of its receipts were missing
  *   'f' | ...                    the {@link FailureIndex}
- *   'r' | ...                    the {@link V47RunNotes}
+ *   'r' | ...                    the {@link EarlyRuns}
  *   's' | sequence:8             Entry, unfinished, that format V37 suspended
  *   'h' | sequence:8 | step:4    V37Intent, until the invocation ends
  * </pre>

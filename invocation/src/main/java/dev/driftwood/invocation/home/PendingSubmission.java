@@ -28,6 +28,9 @@ import java.util.function.Supplier;
  * Its function usually runs while it is open. The attempt then speaks once, in a <em>claim</em>, which carries the first step of its commit
  * so that the acceptance shares that log entry. {@link AcceptanceTimes} says when.
  *
+ * <p>An id that may have been sent before has that run counted first, in {@link EarlyRuns}. A refusal takes the count back, but only on the
+ * word of the attempt, since one that is silent may have killed its node.
+ *
  * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only here, and only if home granted this very
  * send, so it began from the accepted record. A send leaves Open once, however many copies of its attempt there are, and its client is
  * answered only after that. So a send that was refused, or that joined another, can never be accepted later.
@@ -46,6 +49,9 @@ public final class PendingSubmission {
 
         /** Whether calls of the module with this hash fill this node or its queues for keys. */
         boolean isCrowdedBy(String code);
+
+        /** Whether one of them has lately been late at a key here. */
+        boolean hasRivals(String code);
     }
 
     private sealed interface State {}
@@ -67,6 +73,9 @@ public final class PendingSubmission {
 
     private final AtomicReference<State> state = new AtomicReference<>(OPEN);
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    private volatile boolean isRunCounted;
+    private volatile boolean isRunAccountedFor;
+    private volatile Duration timeToCount = Duration.ZERO;
     private volatile Duration commitLatency = Duration.ZERO;
 
     /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
@@ -85,6 +94,30 @@ public final class PendingSubmission {
         return age.get();
     }
 
+    /** Returns whether its function may start before it is accepted. */
+    public boolean countEarlyRun() throws HomeUnreachable {
+        Duration ageBefore = age.get();
+        try {
+            isRunCounted = homes.beginEarlyRun(request, AcceptanceTimes.LATEST_PROPOSAL.minus(ageBefore));
+        } catch (HomeUnreachable e) {
+            isRunCounted = e.mayApply();
+            isRunAccountedFor = true;
+            throw e.beforeAcceptance();
+        }
+        timeToCount = age.get().minus(ageBefore);
+        return isRunCounted;
+    }
+
+    /** Whether it has neither been accepted nor taken that count back. */
+    public boolean leavesItsRunCounted() {
+        return isRunCounted;
+    }
+
+    /** Whether its run never began, or has lived to ask for a verdict. Any other may have killed its node. */
+    public boolean isRunAccountedFor() {
+        return isRunAccountedFor;
+    }
+
     /** Has it accepted, and starts an attempt if that is for this node to do. It does nothing unless the send is open. */
     public void acceptThenRun(Runner node) throws HomeUnreachable {
         acceptFirst().ifPresent(granted -> node.start(granted, InvocationDeadline.GIVE_UP_AFTER));
@@ -99,8 +132,9 @@ public final class PendingSubmission {
     public void runThenAccept(Runner node, boolean mayAwaitCommit, Deadline overdueAt, Runnable ifOverdue)
             throws HomeUnreachable {
         Deadline silentAt = Deadline.after(overdueAt.clock(), AcceptanceTimes.SILENT_AT.minus(age.get()));
-        node.startEarly(request, age.get(), mayAwaitCommit);
-        if (overdueAt.atMost(silentAt.remaining()).awaitDone(verdict)) {
+        // A slow count of its run is no sign that it is held back.
+        node.startEarly(request, age.get().minus(timeToCount), mayAwaitCommit);
+        if (overdueAt.awaitDone(verdict)) {
             return;
         }
         ifOverdue.run();
@@ -108,7 +142,8 @@ public final class PendingSubmission {
             return;
         }
         // In a crowd, a silent attempt is likelier to be queueing than lost.
-        if (node.isCrowdedBy(request.getCode().getHash())) {
+        String code = request.getCode().getHash();
+        if (node.isCrowdedBy(code) || node.hasRivals(code)) {
             withdraw(HELD_BACK);
         } else {
             acceptThenRun(node);
@@ -123,6 +158,7 @@ public final class PendingSubmission {
                     .setArguments(request.getArguments())
                     .build();
         }
+        isRunAccountedFor = true;
         boolean carriedStep = leaveOpen(first);
         try {
             Verdict answer = verdict();
@@ -225,12 +261,20 @@ public final class PendingSubmission {
             }
             answer = homes.accept(request, first, answer.getStamp());
         }
+        if (answer.hasEntry()) {
+            isRunCounted = false;
+        }
         return answer;
     }
 
     private Verdict lookUp() throws HomeUnreachable {
         Verdict.Builder denied = Verdict.newBuilder();
-        homes.find(request.getId()).ifPresent(denied::setEntry);
+        if (isRunCounted && isRunAccountedFor) {
+            homes.endEarlyRun(request.getId(), request.getSeed()).ifPresent(denied::setEntry);
+            isRunCounted = false;
+        } else {
+            homes.find(request.getId()).ifPresent(denied::setEntry);
+        }
         return denied.build();
     }
 

@@ -48,7 +48,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     private final InvocationAdmission admission;
     private final PrefixSharing sharing;
     private final AttemptHeartbeats attemptHeartbeats;
-    private final CrashSuspects suspects;
     private final Consumer<Entry> announce;
 
     public AttemptExecutor(
@@ -59,9 +58,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
             InvocationAdmission admission,
             PrefixSharing sharing,
             AttemptHeartbeats attemptHeartbeats,
-            CrashSuspects suspects,
             Consumer<Entry> announce) {
-        this.suspects = suspects;
         this.here = here;
         this.handler = handler;
         this.modules = modules;
@@ -218,8 +215,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         attemptHeartbeats.add(visit);
         Thread.startVirtualThread(() -> {
             var _ = InvocationRecovery.logAs(attempt.id());
-            try (GuestMemoryLease lodger = visit.lodger();
-                    var _ = suspects.noteRunOf(attempt.id())) {
+            try (GuestMemoryLease lodger = visit.lodger()) {
                 LoadedModule module = modules.load(attempt.request().getCode());
                 module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
                 LoadedFunction function = module.function();

@@ -22,8 +22,6 @@ public interface GatewayNode extends PendingSubmission.Runner {
 
     boolean isInBurst(Request request);
 
-    boolean hasRivals(String code);
-
     Duration usualCpu(String code);
 
     /** How long messages now wait for a thread. */

@@ -1,11 +1,14 @@
 package dev.driftwood.invocation.host;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.home.AcceptanceTimes;
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** The sends whose clients wait at this gateway, for the claims and the endings that their attempts bring. Thread-safe. */
 public final class WaitingSends {
@@ -23,14 +27,25 @@ public final class WaitingSends {
     /** What is charged for a waiting client covers such an entry. */
     private static final int UNCHARGED_BYTES = 8 << 10;
 
+    private final HomeClient homes;
     private final Budget memory;
+    private final Executor background;
+
+    /** Their runs stay counted until their attempts prove to be alive. */
+    private final Cache<SendId, Boolean> refusedUnheard = Caffeine.newBuilder()
+            .maximumSize(ACCEPTANCES_REMEMBERED)
+            .executor(Runnable::run)
+            .build();
+
     private final Map<SendId, Waiter> waiters = new ConcurrentHashMap<>();
 
     /** An attempt that is given no number stops, so the number outlasts the reply to a client that does not wait. */
     private final Map<SendId, Acceptance> answered;
 
     /** @param memory pays for a large ending until its waiter is closed */
-    public WaitingSends(Budget memory, MonotonicClock clock) {
+    public WaitingSends(HomeClient homes, Budget memory, MonotonicClock clock, Executor background) {
+        this.homes = homes;
+        this.background = background;
         this.memory = memory;
         answered = Caffeine.newBuilder()
                 .maximumSize(ACCEPTANCES_REMEMBERED)
@@ -51,9 +66,20 @@ public final class WaitingSends {
     public Acceptance claim(Claim claim) {
         var key = new SendId(claim.getId(), claim.getSeed());
         Waiter waiter = waiters.get(key);
+        if (refusedUnheard.asMap().remove(key) != null) {
+            endEarlyRun(claim.getId(), claim.getSeed());
+        }
         return waiter == null
                 ? answered.getOrDefault(key, Acceptance.getDefaultInstance())
                 : waiter.send.claim(claim.getFirst());
+    }
+
+    private void endEarlyRun(String id, long seed) {
+        try {
+            var _ = homes.endEarlyRun(id, seed);
+        } catch (HomeUnreachable _) {
+            // At worst, the id's next send is accepted before it runs.
+        }
     }
 
     public void deliver(Entry ended) {
@@ -94,6 +120,11 @@ public final class WaitingSends {
             var key = SendId.of(send.request());
             if (send.mayBeRunning() && !send.isAwaitingHome()) {
                 answered.put(key, send.claim(FirstStep.getDefaultInstance()));
+            } else if (send.leavesItsRunCounted() && send.isRunAccountedFor()) {
+                background.execute(
+                        () -> endEarlyRun(send.request().getId(), send.request().getSeed()));
+            } else if (send.leavesItsRunCounted()) {
+                refusedUnheard.put(key, true);
             }
             waiters.remove(key);
         }

@@ -90,7 +90,7 @@ class ResultMemoryTest {
                 .setEnding(Ending.newBuilder().setResult("x".repeat(20_000)))
                 .build();
         try (Transport transport = LoneTransport.open()) {
-            var sends = new WaitingSends(budget, MonotonicClock.SYSTEM);
+            var sends = new WaitingSends(new MemoryHome().homes(), budget, MonotonicClock.SYSTEM, Runnable::run);
             var notifier = new CompletionNotifier(transport, sends::deliver);
             var send = new PendingSubmission(new MemoryHome().homes(), request, () -> Duration.ZERO);
             try (WaitingSends.Waiter waiter = sends.expect(send)) {

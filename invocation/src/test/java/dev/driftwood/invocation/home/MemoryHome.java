@@ -11,6 +11,7 @@ import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
@@ -33,6 +34,23 @@ public final class MemoryHome implements GroupCalls, Replica {
 
     public HomeClient homes() {
         return new HomeClient(this);
+    }
+
+    /** Its commands are applied, but their sender never learns that. */
+    public HomeClient homesThatNeverReply() {
+        return new HomeClient(new GroupCalls() {
+            @Override
+            public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+                    throws NotApplied, OutcomeUnknown {
+                var _ = MemoryHome.this.propose(to, machine, command, deadline);
+                throw new OutcomeUnknown("no reply in time");
+            }
+
+            @Override
+            public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+                return MemoryHome.this.query(to, machine, query, deadline);
+            }
+        });
     }
 
     public Set<String> modulesInUse(long fence) throws HomeUnreachable {

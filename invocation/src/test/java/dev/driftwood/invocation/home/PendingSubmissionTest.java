@@ -282,6 +282,11 @@ class PendingSubmissionTest {
         public boolean isCrowdedBy(String code) {
             return isCrowded;
         }
+
+        @Override
+        public boolean hasRivals(String code) {
+            return false;
+        }
     }
 
     private final class Home implements GroupCalls {

@@ -22,7 +22,6 @@ import dev.driftwood.net.transport.Transport;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,8 +46,7 @@ class ForkTaskRouterTest {
         pool = new GuestMemoryPool(budget, new SpillFolder(folder, 1 << 20), () -> () -> {});
         lease = pool.newLodger(1, () -> 0);
         parent.lodgeWith(lease);
-        router.startOn(new AttemptExecutor(
-                null, null, null, pool, null, null, null, new CrashSuspects(LongBuffer.allocate(1)), _ -> {}));
+        router.startOn(new AttemptExecutor(null, null, null, pool, null, null, null, _ -> {}));
     }
 
     @AfterEach

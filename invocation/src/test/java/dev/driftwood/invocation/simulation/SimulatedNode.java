@@ -25,10 +25,10 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.host.ContestedFunctions;
-import dev.driftwood.invocation.host.CrashSuspects;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.InvocationAdmission;
@@ -54,7 +54,6 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.StoreException;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import java.nio.LongBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -73,7 +72,6 @@ import java.util.stream.IntStream;
 final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
-    private static final int RUN_NOTES = 256;
     private static final List<Duration> WAITS =
             List.of(Duration.ZERO, Duration.ofSeconds(1), InvocationDeadline.PROMISED_ANSWER);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
@@ -86,8 +84,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private final ShardCircuitBreaker breaker;
     private final UnavailableShardRefusals blockedSends;
     private final HomeClient homes;
-    private final LongBuffer runNotes;
-    private final CrashSuspects suspects;
+    private final SecondSends secondSends;
     private final SimulatedGateway gateway;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
@@ -101,11 +98,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
     SimulatedNode(Simulation world) {
-        this(world, LongBuffer.allocate(RUN_NOTES));
-    }
-
-    private SimulatedNode(Simulation world, LongBuffer runNotes) {
-        this.runNotes = runNotes;
         this.world = world;
         Executor tasks = task -> world.time.spawn(life, task);
         var meters = new CompositeMeterRegistry();
@@ -129,8 +121,8 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 world.network::believedShardOf,
                 new Budget("entries", Integer.MAX_VALUE),
                 world.time);
-        suspects = new CrashSuspects(runNotes);
-        gateway = new SimulatedGateway(homes, breaker, this, suspects, world.time);
+        secondSends = new SecondSends(homes, world.time);
+        gateway = new SimulatedGateway(homes, breaker, this, tasks, world.time);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
@@ -158,13 +150,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 _ -> {},
                 tasks,
                 world.time::nanos);
-    }
-
-    /** The next life of a node that has been killed. */
-    SimulatedNode successor() {
-        var next = new SimulatedNode(world, runNotes);
-        next.suspects.reportLastCrash(hashes -> world.awakeNodes().forEach(node -> node.suspects.add(hashes)));
-        return next;
     }
 
     boolean isAwake() {
@@ -242,7 +227,8 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 send.withdraw(knownObstacle.get());
             } else if (world.workload == Workload.HELD_BACK) {
                 return submit(request, sentAt).isEmpty();
-            } else if (!wouldStartEarly() || (world.countsEarlyRuns && suspects.includes(request.getId()))) {
+            } else if (!wouldStartEarly()
+                    || (world.countsEarlyRuns && !secondSends.countEarlyRun(send, isHeldBack(request)))) {
                 send.acceptThenRun(this);
             } else {
                 startEarly(request, Duration.ZERO, world instanceof Storm);
@@ -261,6 +247,11 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         }
     }
 
+    private boolean isHeldBack(Request request) {
+        String code = request.getCode().getHash();
+        return contested.isContested(code) || contested.hasRivals(code);
+    }
+
     private boolean wouldStartEarly() {
         return world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean();
     }
@@ -268,7 +259,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private Optional<Entry> submit(Request request, long sentAt) throws HomeUnreachable {
         world.gatewaysBySeed.put(request.getSeed(), new SimulatedSends(world, life, gateway.sends()));
         Duration wait = world instanceof Storm ? WAITS.get(world.random.nextInt(WAITS.size())) : WAITS.getLast();
-        Optional<Entry> reply = gateway.submit(request, sentAt, wait, obstacle -> {
+        Optional<Entry> reply = gateway.submit(request, sentAt, wait, world.countsEarlyRuns, obstacle -> {
             if (!obstacle.getIsOverloaded()) {
                 blockedSends.remember(request, obstacle);
             }
@@ -467,12 +458,10 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         attempt.announceThrough(this::announce);
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
-        CrashSuspects.Note note = suspects.noteRunOf(attempt.id());
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
                     .ifPresent(this::announce);
             attempts.remove(attempt);
-            note.close();
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
                 excused.add(attempt.number());
             }

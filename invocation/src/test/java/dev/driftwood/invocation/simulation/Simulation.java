@@ -53,7 +53,7 @@ abstract class Simulation {
     /** Of the requests for a turn, by leaders that are swamped. */
     double shareOfTurnsShed;
 
-    /** Whether gateways heed the reports of nodes that have crashed. Nothing but the bound on a deadly function may rely on it. */
+    /** A gateway does so only for an id that a client can send again. Nothing but the bound on a deadly function may rely on it. */
     boolean countsEarlyRuns;
 
     private long sweptAt;
@@ -150,6 +150,6 @@ abstract class Simulation {
 
     final void restart(int node) {
         nodes[node].life.killed = true;
-        nodes[node] = nodes[node].successor();
+        nodes[node] = new SimulatedNode(this);
     }
 }

@@ -106,10 +106,11 @@ final class SlowCommits extends Simulation {
         shareOfTurnsShed = load.shed();
     }
 
-    static Tally tally(int seeds, Load load) {
+    static Tally tally(int seeds, Load load, boolean countsEarlyRuns) {
         List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
         Seeds.forEach(Seeds.FIRST, seeds, seed -> {
             var simulation = new SlowCommits(seed, load);
+            simulation.countsEarlyRuns = countsEarlyRuns;
             tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
         });
         return tallies.stream().reduce(Tally::plus).orElseThrow();

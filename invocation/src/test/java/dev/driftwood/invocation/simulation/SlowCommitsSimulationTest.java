@@ -6,6 +6,7 @@ import dev.driftwood.invocation.simulation.SlowCommits.Load;
 import dev.driftwood.invocation.simulation.SlowCommits.Tally;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,8 +18,9 @@ class SlowCommitsSimulationTest {
     @ParameterizedTest
     @CsvSource({"1, 0, 2000", "3, 0, 2000", "2, 3, 0"})
     void belowCapacityEveryCallSucceeds(int keysOfEach, int sharedKeys, int commitMillis) {
-        Tally tally = run(new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)));
-        assertThat(tally.succeeded()).isEqualTo(tally.sent());
+        for (Tally tally : run(new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)))) {
+            assertThat(tally.succeeded()).isEqualTo(tally.sent());
+        }
     }
 
     @ParameterizedTest
@@ -40,8 +42,9 @@ class SlowCommitsSimulationTest {
 
     @Test
     void aCallOfOneKeyWaitsForCommandsThatOutlastItsPatienceWithASilentShard() {
-        Tally tally = run(new Load(1, 0, Duration.ofSeconds(4)));
-        assertThat(100 * tally.succeeded()).isGreaterThanOrEqualTo(99 * tally.accepted());
+        for (Tally tally : run(new Load(1, 0, Duration.ofSeconds(4)))) {
+            assertThat(100 * tally.succeeded()).isGreaterThanOrEqualTo(99 * tally.accepted());
+        }
     }
 
     @ParameterizedTest
@@ -88,19 +91,21 @@ class SlowCommitsSimulationTest {
 
     /** A sixth of the calls come before the commits turn slow. */
     private static void assertThatTheKeysServeAndNoneFails(Load load) {
-        Tally tally = run(load);
-        assertThat(tally.late()).isZero();
-        assertThat(tally.failed()).as("failed calls").isZero();
-        assertThat(tally.succeeded()).isGreaterThan(tally.sent() / 4);
+        List<Tally> tallies = run(load);
+
+        tallies.forEach(tally -> assertThat(tally.late()).isZero());
+        tallies.forEach(tally -> assertThat(tally.failed()).as("failed calls").isZero());
+        tallies.forEach(tally -> assertThat(tally.succeeded()).isGreaterThan(tally.sent() / 4));
     }
 
     private static void assertThatNoneIsLate(Load load) {
-        assertThat(run(load).late()).as("late outcomes").isZero();
+        run(load).forEach(tally -> assertThat(tally.late()).as("late outcomes").isZero());
     }
 
-    private static Tally run(Load load) {
-        Tally tally = SlowCommits.tally(SEEDS, load);
-        System.out.println(load + ": " + tally);
-        return tally;
+    /** Counting an early run takes a slow command too, so the calls are tallied without that and with it. */
+    private static List<Tally> run(Load load) {
+        List<Tally> tallies = List.of(SlowCommits.tally(SEEDS, load, false), SlowCommits.tally(SEEDS, load, true));
+        System.out.println(load + ": " + tallies);
+        return tallies;
     }
 }

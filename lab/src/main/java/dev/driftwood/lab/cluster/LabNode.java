@@ -4,7 +4,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
-import dev.driftwood.invocation.host.CrashReports;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
@@ -207,9 +206,8 @@ public final class LabNode {
         if (Files.isDirectory(members)) {
             try (var folders = Files.list(members)) {
                 for (Path member : folders.toList()) {
-                    String id = member.getFileName().toString();
-                    Files.deleteIfExists(UntilRebootFile.pathOf(id));
-                    Files.deleteIfExists(UntilRebootFile.pathOf(CrashReports.fileOf(id)));
+                    Files.deleteIfExists(
+                            UntilRebootFile.pathOf(member.getFileName().toString()));
                 }
             } catch (IOException e) {
                 throw new CommandException("cannot clear the memory of " + name() + ": " + e, e);

@@ -164,9 +164,10 @@ public final class InvocationWorkload {
     private InvocationReply invoke(Call call) {
         String id = newId(call);
         Function<NodeClient, InvocationReply> invoke = node -> node.invokeAs(id, call.function(), call.arguments());
+        Function<NodeClient, InvocationReply> once = node -> node.invokeAsNew(id, call.function(), call.arguments());
         return switch (balancing) {
-            case IN_TURN -> invoke.apply(nextNode());
-            case LEAST_BUSY -> throughLeastBusy(invoke);
+            case IN_TURN -> once.apply(nextNode());
+            case LEAST_BUSY -> throughLeastBusy(once);
             case FAILING_OVER -> failingOver(invoke);
         };
     }

@@ -88,8 +88,8 @@ class ClientLibrariesTest {
 
             assertThat(ending).startsWith("OutcomeUnknown ");
             assertThat(proxy.preferences())
-                    .extracting(preference -> preference.endsWith(", resend"))
-                    .containsExactly(false, true);
+                    .extracting(preference -> preference.endsWith(", first-send"))
+                    .containsExactly(true, false);
             assertThat(cluster.client().find(ending.split(" ")[1]).status()).isEqualTo(200);
             assertThat(call(language, List.of(proxy.url()), AMPLE, "append", calls))
                     .containsExactly("Refused 401");

@@ -48,13 +48,6 @@ public final class UntilRebootFile {
         return Path.of(provided != null ? provided.split(":", -1)[0] : "/dev/shm/driftwood-" + user(), member);
     }
 
-    /** Where a member may keep another file of this kind. Its folder is made and checked. */
-    public static Path preparedPathOf(String name) throws IOException {
-        Path path = pathOf(name);
-        prepare(path.resolveSibling(""));
-        return path;
-    }
-
     /** Empty if it is absent or in doubt. */
     Optional<byte[]> read() {
         try {

@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.home;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.FormatVersion;
 import dev.driftwood.invocation.wire.EarlyRun;
 import dev.driftwood.invocation.wire.EarlyRunNotes;
 import dev.driftwood.invocation.wire.EarlyRunNotes.Note;
@@ -10,25 +9,31 @@ import dev.driftwood.replication.map.KeyHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Format V47 noted in its log that a function had started before it was accepted. Its entries must still apply as they did. No later
- * command reads or writes these rows.
+ * The ids whose function has been started before any send of theirs was accepted. A run that kills its node leaves no other trace.
+ * While an id has a note, its other sends are accepted before they run, and so count among its attempts.
  *
  * <pre>
  *   'r' | the lowest bits of the id's hash:2    EarlyRunNotes
  * </pre>
+ *
+ * The table's size is bounded, so a note that has expired is dropped only when its row is next written.
  */
-record V47RunNotes(Table table) {
+record EarlyRuns(Table table) {
     private static final int MAX_NOTES_IN_A_ROW = 16;
 
-    void begin(EarlyRun run) {
+    /** Returns whether the send may run early. It may be repeated. */
+    boolean begin(EarlyRun run) {
         long idHash = KeyHash.of(run.getId()).value();
         List<Note> notes = notesBeside(idHash);
-        if (notes.stream().anyMatch(note -> note.getIdHash() == idHash) || notes.size() == MAX_NOTES_IN_A_ROW) {
-            return;
+        Optional<Note> earlier =
+                notes.stream().filter(note -> note.getIdHash() == idHash).findFirst();
+        if (earlier.isPresent() || notes.size() == MAX_NOTES_IN_A_ROW) {
+            return earlier.filter(note -> note.getSeed() == run.getSeed()).isPresent();
         }
         notes.add(Note.newBuilder()
                 .setIdHash(idHash)
@@ -36,6 +41,7 @@ record V47RunNotes(Table table) {
                 .setLastPeriod(period() + run.getPeriodsKept())
                 .build());
         save(idHash, notes);
+        return true;
     }
 
     /** Removes only that send's own note. */
@@ -45,9 +51,7 @@ record V47RunNotes(Table table) {
 
     /** For an id that now has an entry. */
     void forget(String id) {
-        if (table.commandFormat().compareTo(FormatVersion.V48) < 0) {
-            remove(id, _ -> true);
-        }
+        remove(id, _ -> true);
     }
 
     private void remove(String id, Predicate<Note> which) {
