@@ -57,3 +57,5 @@ A node measured 5 or 6 s for a command, and the last ones then took 10 s each, s
 - A slow call that is lost with its node runs again 4.5 s after it was sent, unless a hedge has covered it. It used to be 1.5 s after the loss. A quick call's time is unchanged.
 - A call whose gateway dies in its first 3 s is gone, and its client resends it. A look-up gets 404 for that long.
 - A gateway no longer hears that its attempt queues elsewhere. So it may hedge it, within the hedges' budget, and accepts it if the refusal is 1.5 s late and its own node is not crowded.
+
+The new acceptance with the logged note restored is commit b13183f3, which was merged without its changes. With it, one call in 1,200 fails in `SlowCommitsSimulationTest`.
