@@ -43,7 +43,7 @@ The last column is worse than the middle one in all but hand-overs and messages.
 ## Wrong guesses
 
 - An outage was first the time for which *most* holders had been out. A cluster that took 5 s over its first elections then opened a breaker. It is now the time for which *all* have, and a replica's starts again when it may vote.
-- Without probes the simulator draws other numbers, and `SlowCommitsSimulationTest` then had one send in 1,200 refused. So had a37c69a0, once in 60 seeds: counting an early run had used up the send's time. That count has since left the log.
+- Without probes the simulator draws other numbers, and `SlowCommitsSimulationTest` then had one send in 1,200 refused. So had a37c69a0, once in 60 seeds: counting an early run had used up the send's time. Such a send is now accepted, unless it has been deferred before. Exempting only a burst's probation did not mend it.
 
 ## What it costs
 

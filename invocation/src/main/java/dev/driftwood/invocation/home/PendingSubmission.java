@@ -138,7 +138,8 @@ public final class PendingSubmission {
                     .build();
         }
         isRunAccountedFor = true;
-        boolean carriedStep = propose(first.hasAwaitsCommit() ? FirstStep.getDefaultInstance() : first, Asker.ATTEMPT);
+        boolean isOnlyAReport = first.hasAwaitsCommit() || first.hasHeldBack() || first.hasRunsAgain();
+        boolean carriedStep = propose(isOnlyAReport ? FirstStep.getDefaultInstance() : first, Asker.ATTEMPT);
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
@@ -195,14 +196,17 @@ public final class PendingSubmission {
         return deferredUntilAge.isPositive();
     }
 
-    /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it. */
+    /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it if it has had time to wait. */
     public boolean deferOrRefuse() {
         return deferOrRefuse(Asker.GATEWAY);
     }
 
     private boolean deferOrRefuse(Asker asker) {
         Duration now = age.get();
-        if (isProposed.get() || now.compareTo(refusedAtAge) >= 0) {
+        if (!isProposed.get() && isRunCounted && !wasDeferred() && now.compareTo(refusedAtAge) >= 0) {
+            // Its time went into counting its run, and not into any queue.
+            return false;
+        } else if (isProposed.get() || now.compareTo(refusedAtAge) >= 0) {
             withdraw(HELD_BACK, asker);
             return false;
         }
