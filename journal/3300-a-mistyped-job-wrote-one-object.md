@@ -19,3 +19,5 @@ Unknown and repeated fields, events, functions and the prefix's bucket were chec
 **Cost.** A trigger that means one output for all objects needs the waiver when it is next put. A valid but wrong prefix still passes, as does an unknown word in braces in text beside a real placeholder.
 
 **Test.** `TriggerRequestTest`, and `PictureUrlsTest.aWrongPresetIsRefusedAndNotKept`.
+
+**Later.** [An outside test](3550-what-an-outside-test-of-the-fixes-found.md) got `outs//{key}` and `outs/{key}/` accepted. Names now get the checks that prefixes had, and may not end in a separator.

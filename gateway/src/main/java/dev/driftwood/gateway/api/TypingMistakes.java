@@ -55,6 +55,8 @@ public final class TypingMistakes {
             NO_PLACEHOLDER);
 
     private static final Pattern LIKE_A_NAME = Pattern.compile("/?[a-z0-9][a-z0-9.-]{2,}/[^\\s\"]*");
+    private static final Pattern TEMPLATE_OF_A_NAME =
+            Pattern.compile("\\W{0,2}[a-z0-9][a-z0-9.-]{2,}/\\S*\\{(?:key|object)}\\S*");
     private static final Mistake SCHEME =
             new Mistake("^\\w+://", "is part of a URL. Begin with the bucket's name, as in photos/2027/");
     private static final Mistake SPACE = new Mistake(
@@ -63,6 +65,28 @@ public final class TypingMistakes {
     private static final Mistake QUOTE =
             new Mistake("^['\"\u2018\u201C]|['\"\u2019\u201D]$", "is a quote that keys would need too");
 
+    private static final Mistake PATH =
+            new Mistake("//|(^|/)\\.\\.?/|\\\\", "is not resolved as in a file's path, and would be part of the keys");
+    private static final Mistake VARIABLE = new Mistake("\\$[A-Za-z_]\\w*", "is not filled in");
+    private static final Mistake ESCAPE = new Mistake(
+            "%(2\\p{XDigit}|[357][A-Fa-f]|[C-Fc-f]\\p{XDigit}%\\p{XDigit}{2})",
+            "is not decoded: write the character itself");
+
+    /** For the start of a name too, as a function's own template may be. */
+    private static final List<Mistake> OF_ANY_NAME = List.of(
+            PATH,
+            VARIABLE,
+            ESCAPE,
+            QUOTE,
+            new Mistake("[\"`\u201C\u201D]|'(?=\\{)|(?<=})'", QUOTE.why()),
+            new Mistake("^[/~]", "comes before the bucket. Leave that out"));
+
+    private static final List<Mistake> OF_A_WHOLE_NAME = List.of(
+            SCHEME,
+            SPACE,
+            new Mistake("[*?|]|[,;]\\s*[a-z0-9.-]+/.*\\{", "makes no pattern or list: this is the name of one object"),
+            new Mistake("[/.,;:]$", "would end each key. Leave that out, or write the rest of the name"));
+
     private static final List<Mistake> OF_A_PREFIX = List.of(
             SCHEME,
             SPACE,
@@ -70,13 +94,10 @@ public final class TypingMistakes {
             new Mistake("^/", "comes before the bucket. Leave out that slash"),
             new Mistake("\\*", "is no pattern here: write a prefix without a star, and endings as suffixes"),
             new Mistake("\\?|\\[\\w-\\w]|\\||\\$$", "is no pattern here: a prefix is compared as it is"),
-            new Mistake(
-                    "\\$?\\{(?!\\p{XDigit}{8}-)[^/]*|\\$[A-Za-z_]\\w*",
-                    "is not filled in: a prefix is compared as it is"),
-            new Mistake("//|/\\.\\.?/|\\\\", "is not resolved as in a file's path: a prefix is compared as it is"),
-            new Mistake(
-                    "%(2\\p{XDigit}|[357][A-Fa-f]|[C-Fc-f]\\p{XDigit}%\\p{XDigit}{2})",
-                    "is not decoded: write the character itself"),
+            new Mistake("\\$?\\{(?!\\p{XDigit}{8}-)[^/]*", "is not filled in: a prefix is compared as it is"),
+            VARIABLE,
+            PATH,
+            ESCAPE,
             new Mistake("/[,;]|[,;]\\s*[a-z0-9.-]+/.*/", "makes no list: a definition has one prefix"));
 
     private static final List<Mistake> OF_A_SUFFIX = List.of(
@@ -131,13 +152,19 @@ public final class TypingMistakes {
                 if (argument.isOutput() && !outputs.add(text)) {
                     throw refusal(argument.path(), "is also another output, and one would overwrite the other");
                 }
+            } else if (argument.path().equals("key") && (text.contains("/") || text.contains("{object}"))) {
+                refuse(argument.path(), text, OF_A_WHOLE_NAME);
+                refuse(argument.path(), text, OF_ANY_NAME);
+            } else if (TEMPLATE_OF_A_NAME.matcher(text).matches()) {
+                refuse(argument.path(), text, OF_ANY_NAME);
             }
         }
     }
 
     private static void refuseInName(Argument name, String bucket) throws RequestFailure {
         String text = name.text();
-        refuse(name.path(), text, List.of(SCHEME, SPACE));
+        refuse(name.path(), text, OF_A_WHOLE_NAME);
+        refuse(name.path(), text, OF_ANY_NAME);
         if (!text.contains("{key}") && !text.contains("{object}")) {
             throw refusal(
                     name.path(),

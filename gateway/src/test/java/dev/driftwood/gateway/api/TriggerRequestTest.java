@@ -45,6 +45,25 @@ class TriggerRequestTest {
             {"output": "box/{key}"}                           # each object itself
             {"output": "s3://out/{key}"}                      # 's3://'
             {"output": "out/{key} "}                          # a space
+            {"output": "outs//{key}"}                         # '//'
+            {"output": "outs/./{key}"}                        # '/./'
+            {"output": "outs/../{key}"}                       # '/../'
+            {"output": "./outs/{key}"}                        # './'
+            {"output": "/outs/{key}"}                         # before the bucket
+            {"output": "outs/a\\\\{key}.jpg"}                   # not resolved
+            {"output": "outs/{key}/"}                         # would end each key
+            {"output": "outs/{key}."}                         # would end each key
+            {"output": "outs/{key},"}                         # would end each key
+            {"output": "outs/{key}\\""}                        # is a quote
+            {"output": "outs/'{key}'.jpg"}                    # is a quote
+            {"output": "outs/$SIZE/{key}"}                    # '$SIZE'
+            {"output": "outs/a%20b/{key}"}                    # '%20'
+            {"output": "outs/{key}.*"}                        # '*'
+            {"output": "outs/{key},more/{key}"}               # no pattern or list
+            {"renditions": [{"output": "{object}/"}]}         # renditions[0].output
+            {"key": "outs/{key}/", "line": "x"}               # would end each key
+            {"key": "{object}\\"", "line": "x"}                # is a quote
+            {"from": "{object}", "to": "outs//{key}"}         # '//'
             {"source": "box/cat.jpg", "output": "out/{key}"}  # read the same object
             {"key": "logs/{kye}", "line": "{object}"}         # '{kye}'
             {"key": "logs/all", "line": "saw {name}"}         # '{name}'
@@ -66,6 +85,7 @@ class TriggerRequestTest {
                 "{'key':'logs/{event}','line':'{} <key> $key {1,2}'}",
                 "{'source':'{object}','output':'{object}','watermark':{'source':'site/logo.png'}}",
                 "{'source':'{object}','output':'json','tiles':'tiles/{key}/{z}/{x}.png'}",
+                "{'folder':'tiles/{key}/','url':'https://example.org/{key}','output':'out/Smith, J./{key}.d/.x'}",
                 "{'output':'out/my photos/{3F2504E0-4F89-11D3-9A0C-0305E82C3301}/{key}.{version}'}"
             })
     void bracesInTextAndSharedLogsAreNoMistakes(String written) throws RequestFailure {
