@@ -185,6 +185,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2060](2060-readers-who-wait-together-share-a-read.md) | Readers who wait together share a read | |
 | [2122](2122-a-backup-in-parts.md) | A backup in parts | |
 | [3481](3481-relays-for-a-viral-objects-look-ups.md) | Relays for a viral object's look-ups | |
+| [3600](3600-undelete-needs-no-room.md) | `undelete` needs no room, and a full disk costs only the oldest deletes | |
 
 ## Consensus and membership
 

@@ -119,13 +119,13 @@ class UndeleteTest {
         String before = moment();
         node.delete("mixed/plain").orThrow();
         node.delete("mixed/rewritten").orThrow();
-        setVersioning("Enabled");
+        setVersioning("mixed", "Enabled");
         put("mixed/rewritten", "new");
 
         assertThat(TERMINAL.succeeds("undelete", "mixed", "--at", before).out()).contains("2 restored, 0 hidden");
         assertThat(TERMINAL.succeeds("undelete", "mixed", "--at", before).out()).contains("2 unchanged");
 
-        setVersioning("Suspended");
+        setVersioning("mixed", "Suspended");
         put("mixed/null", "old");
         String suspended = moment();
         node.delete("mixed/null").orThrow();
@@ -136,6 +136,29 @@ class UndeleteTest {
         for (String key : new String[] {"plain", "rewritten", "null"}) {
             assertThat(node.get("mixed/" + key).text()).isEqualTo("old");
         }
+    }
+
+    @Test
+    void aDeleteOverAHiddenVersionWithoutAnIdIsUndone() {
+        node.createBucket("paused").orThrow();
+        put("paused/hidden", "old");
+        put("paused/covered", "old");
+        String early = moment();
+        setVersioning("paused", "Enabled");
+        node.delete("paused/hidden").orThrow();
+        put("paused/covered", "new");
+        setVersioning("paused", "Suspended");
+        String late = moment();
+        node.delete("paused/hidden").orThrow();
+        node.delete("paused/covered").orThrow();
+
+        assertThat(TERMINAL.succeeds("undelete", "paused", "--at", late).out()).contains("2 restored");
+        assertThat(node.get("paused/hidden").text()).isEqualTo("old");
+        assertThat(node.get("paused/covered").text()).isEqualTo("new");
+
+        node.delete("paused/covered").orThrow();
+        TERMINAL.succeeds("undelete", "paused", "--at", early);
+        assertThat(node.get("paused/covered").text()).isEqualTo("old");
     }
 
     @Test
@@ -190,7 +213,7 @@ class UndeleteTest {
     }
 
     /** No write before this call or after it has the same date. */
-    private static String moment() {
+    static String moment() {
         Instant moment = Instant.now().plusMillis(1);
         await().until(() -> Instant.now().isAfter(moment.plusMillis(1)));
         return moment.toString();
@@ -200,9 +223,10 @@ class UndeleteTest {
         node.put(name, text).orThrow();
     }
 
-    private static void setVersioning(String status) {
+    private static void setVersioning(String bucket, String status) {
         String body = "<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>";
-        node.send("PUT", "/mixed?versioning", BodyPublishers.ofString(body)).orThrow();
+        node.send("PUT", "/" + bucket + "?versioning", BodyPublishers.ofString(body))
+                .orThrow();
     }
 
     private static String etagOf(Response response) {

@@ -139,7 +139,9 @@ final class UndeleteRun {
         if (!isVersioned) {
             return fillIfAbsent(key, newestFirst, deleted);
         } else if (deleted.isPresent()
-                && last.map(version -> version.mayHaveGivenWayAt(millis)).orElse(true)) {
+                && last.map(version -> version.mayHaveGivenWayAt(millis)
+                                && !deleted.get().version().mayHaveGivenWayAt(millis))
+                        .orElse(true)) {
             return change(key, newestFirst, deleted.map(Deleted::version), deleted);
         } else if (newestFirst.isEmpty()) {
             return Change.NONE;
@@ -165,7 +167,8 @@ final class UndeleteRun {
     private Change fillIfAbsent(String key, List<Version> newestFirst, Optional<Deleted> deleted) {
         Optional<Version> then = Stream.concat(newestFirst.stream(), deleted.map(Deleted::version).stream())
                 .filter(version -> !version.isDeleteMarker() && version.noncurrentMillis() > millis)
-                .min(Comparator.comparingLong(Version::noncurrentMillis));
+                .min(Comparator.comparing((Version version) -> version.mayHaveGivenWayAt(millis))
+                        .thenComparingLong(version -> version.firstEndAfter(millis)));
         Optional<Version> now = currentOf(newestFirst);
         if (then.isEmpty() || now.filter(then.get()::looksLike).isPresent()) {
             return Change.NONE;
@@ -214,31 +217,25 @@ final class UndeleteRun {
     }
 
     private Response undo(NodeClient node, Deleted deleted, Optional<Version> now) {
-        return Nodes.forBytes(node, deleted.version().size())
-                .send(
-                        "POST",
-                        deletes() + "&key="
-                                + NodeClient.escape(deleted.version().key()) + "&last_deleted="
-                                + deleted.lastDeleted() + "&replaces="
-                                + now.map(Version::number).orElse(0L));
+        return putBack(
+                node,
+                deleted.version(),
+                "last_deleted=" + deleted.lastDeleted(),
+                now.map(Version::number).orElse(0L));
+    }
+
+    private Response putBack(NodeClient node, Version version, String source, long replaces) {
+        return node.send(
+                "POST",
+                deletes() + "&key=" + NodeClient.escape(version.key()) + "&" + source + "&replaces=" + replaces);
     }
 
     /** A send that got no reply may apply long after this command has ended, so it names the only version that it may replace. */
     private Response replace(NodeClient node, Version now, Optional<Version> then) {
-        String path = NodeClient.path(bucket + "/" + now.key());
-        String number = Long.toString(now.number());
-        if (then.isEmpty()) {
-            return node.send("DELETE", path, IF_VERSION, number);
-        }
-        long id = then.get().versionId();
-        return Nodes.forBytes(node, then.get().size())
-                .send(
-                        "PUT",
-                        path,
-                        IF_VERSION,
-                        number,
-                        "x-amz-copy-source",
-                        path + "?versionId=" + (id == 0 ? "null" : id));
+        return then.isPresent()
+                ? putBack(node, then.get(), "version_id=" + then.get().versionId(), now.number())
+                : node.send(
+                        "DELETE", NodeClient.path(bucket + "/" + now.key()), IF_VERSION, Long.toString(now.number()));
     }
 
     private void say(String key, String what) {

@@ -34,6 +34,10 @@ record Version(
                 || (absentFromMillis <= millis && millis < absentUntilMillis);
     }
 
+    long firstEndAfter(long millis) {
+        return absentFromMillis > millis ? absentFromMillis : noncurrentMillis;
+    }
+
     boolean looksLike(Version other) {
         return etag.equals(other.etag) && contentType.equals(other.contentType) && metadata.equals(other.metadata);
     }

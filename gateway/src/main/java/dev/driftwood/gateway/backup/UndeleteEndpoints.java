@@ -13,19 +13,16 @@ import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.listing.DeletedObjects;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.PutRequest;
-import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.read.VersionChannel;
-import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
-/** Lists the deletes that can still be undone, and undoes them. */
+/** Lists the deletes that can still be undone, and puts back what they removed or any other old version. */
 public record UndeleteEndpoints(ObjectStore store) {
     private static final String PATH = "/v1/backup/deleted/{bucket}";
     private static final int PAGE_KEYS = 256;
-    private static final int COPY_BYTES = 1 << 20;
 
     record Deleted(VersionDescription version, long lastDeleted) {}
 
@@ -37,7 +34,8 @@ public record UndeleteEndpoints(ObjectStore store) {
                         .accepting(AcceptedInputs.NONE.withParameters("since", "prefix", "after"))
                         .openTo(Endpoint.Audience.ANY_KEY),
                 Endpoint.of("undelete", "POST", PATH, BackupRequests.inBackground(this::putBack))
-                        .accepting(AcceptedInputs.NONE.withParameters("since", "key", "last_deleted", "replaces"))
+                        .accepting(AcceptedInputs.NONE.withParameters(
+                                "since", "key", "last_deleted", "version_id", "replaces"))
                         .openTo(Endpoint.Audience.ANY_KEY));
     }
 
@@ -54,30 +52,34 @@ public record UndeleteEndpoints(ObjectStore store) {
                 200, new Page(objects, page.next().isPresent(), page.next().orElse(""), page.droppedMillis()));
     }
 
-    /** A send may arrive long after its client has given up. So it names the key's last delete, and undoes no later one. */
-    private Response putBack(Endpoint.Call call) throws IOException {
+    /** A send may arrive long after its client has given up. So it names the key's last delete or newest version, and undoes nothing later. */
+    private Response putBack(Endpoint.Call call) throws RequestFailure {
         RequestTarget query = call.request().target();
         ObjectName name = ObjectName.of(call.variable(), query.parameter("key").orElse(""));
         call.caller().requireReadVersions(name.toString());
         call.caller().requireWrite(name.toString());
-        DeletedObjects.Deleted deleted =
-                deletedIn(call).find(name.key(), Api.deadline()).orElseThrow(() -> gone(name));
         String refusal = name + " has changed since it was listed.";
-        if (deleted.lastDeleted() != number(query, "last_deleted")) {
-            throw ErrorCode.PRECONDITION_FAILED.because(refusal);
-        }
-        ObjectVersion version = deleted.version();
         long replaces = number(query, "replaces");
-        PutRequest put = new PutRequest(
-                        name, version.metadata(), replaces == 0 ? Condition.ABSENT : new Condition.VersionIs(replaces))
-                .withEtag(version.etag());
-        try (var _ = call.admission().admit(Math.min(version.size(), COPY_BYTES));
-                var body = new VersionChannel(
-                        store.reader(name, version.version()), version.size(), Api::transferDeadline)) {
-            return ObjectBackupEndpoints.replyTo(name, store.put(put, body, Api.PATIENCE), refusal);
-        } catch (StoreException.VersionGone _) {
-            throw gone(name);
+        ObjectVersion version;
+        Optional<? extends Condition> condition;
+        if (query.has("version_id")) {
+            BackupRequests.requireBucket(store, name.bucket(), Api.deadline());
+            condition = store.following(name, replaces, Api.deadline());
+            version = store.versioning()
+                    .open(name, number(query, "version_id"), Api.deadline())
+                    .filter(found -> !found.place().isDeleteMarker())
+                    .orElseThrow(() -> gone(name));
+        } else {
+            DeletedObjects.Deleted deleted =
+                    deletedIn(call).find(name.key(), Api.deadline()).orElseThrow(() -> gone(name));
+            version = deleted.version();
+            condition = deleted.lastDeleted() == number(query, "last_deleted")
+                    ? Optional.of(replaces == 0 ? Condition.ABSENT : new Condition.VersionIs(replaces))
+                    : Optional.empty();
         }
+        var write = new Mutation.PutBack(
+                version, condition.orElseThrow(() -> ErrorCode.PRECONDITION_FAILED.because(refusal)));
+        return ObjectBackupEndpoints.replyTo(name, store.write(write, Api.deadline()), refusal);
     }
 
     private DeletedObjects deletedIn(Endpoint.Call call) throws RequestFailure {
@@ -88,6 +90,6 @@ public record UndeleteEndpoints(ObjectStore store) {
     }
 
     private static RequestFailure gone(ObjectName name) {
-        return ErrorCode.NO_SUCH_VERSION.because("What was deleted of " + name + " is no longer kept.");
+        return ErrorCode.NO_SUCH_VERSION.because("That version of " + name + " is no longer kept.");
     }
 }

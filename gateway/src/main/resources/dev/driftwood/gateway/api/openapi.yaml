@@ -661,12 +661,13 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: undelete
-      summary: Copy a deleted object back onto its key
+      summary: Put a deleted object or an old version back onto its key
       parameters:
         - {name: bucket, in: path, required: true, schema: {type: string}}
         - {name: since, in: query, schema: {type: string}}
         - {name: key, in: query, schema: {type: string}}
         - {name: last_deleted, in: query, schema: {type: string}}
+        - {name: version_id, in: query, schema: {type: string}}
         - {name: replaces, in: query, schema: {type: string}}
       responses:
         "200":

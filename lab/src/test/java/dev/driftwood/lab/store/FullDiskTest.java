@@ -80,12 +80,19 @@ class FullDiskTest {
             client.delete("box/fill" + i).orThrow();
         }
         eventually().until(() -> client.put("box/again", new byte[16 * MIB]).ok());
-        eventually()
-                .until(() -> Holder.allOf(cluster).stream()
-                        .allMatch(holder -> holder.files().stream()
-                                        .filter(file -> file.length() > 2 * MIB)
-                                        .count()
-                                == 1));
+        // The disks keep the files of that object and of the deletes that are still kept, and no others.
+        eventually().until(() -> {
+            int kept = client.send("GET", "/v1/backup/deleted/box?prefix=fill")
+                    .orThrow()
+                    .json()
+                    .path("objects")
+                    .size();
+            return Holder.allOf(cluster).stream()
+                    .allMatch(holder -> holder.files().stream()
+                                    .filter(file -> file.length() > 2 * MIB)
+                                    .count()
+                            == 1 + kept);
+        });
         assertThat(cluster.nodes()).allMatch(LabNode::isRunning);
     }
 

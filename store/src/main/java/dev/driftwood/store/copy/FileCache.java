@@ -133,10 +133,12 @@ public final class FileCache {
                 .map(Kept::copy);
     }
 
+    /** Copies are not counted among what fills the disks, so they all go when those do. */
     synchronized void dropIdle() {
         long now = nanoTime.getAsLong();
+        boolean needsRoom = !kept.isEmpty() && !blobStore.disks().hasMargin();
         kept.values().stream()
-                .filter(each -> each.readings().count.idle(now).compareTo(MEMORY) > 0)
+                .filter(each -> needsRoom || each.readings().count.idle(now).compareTo(MEMORY) > 0)
                 .forEach(this::drop);
     }
 
@@ -165,6 +167,7 @@ public final class FileCache {
                 || file.getSize() > allowanceBytes
                 || readings.count.at(now) < LEAST_READINGS
                 || isDiskSlow()
+                || !blobStore.disks().hasMargin()
                 || !makeRoom(file.getSize(), worth(file, readings, 1, now), now)) {
             return;
         }

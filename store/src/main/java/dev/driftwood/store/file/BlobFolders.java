@@ -85,6 +85,17 @@ final class BlobFolders {
         }
     }
 
+    /** Of the files that are not sealed, and so need not stay. */
+    long passingBytes() throws IOException {
+        long bytes = 0;
+        for (Path folder : List.of(incoming, drafts, copies)) {
+            try (Stream<Path> paths = Files.list(folder)) {
+                bytes += paths.mapToLong(path -> path.toFile().length()).sum();
+            }
+        }
+        return bytes;
+    }
+
     Path chunksOf(Ticket ticket) {
         return incoming.resolve(nameOf(ticket));
     }

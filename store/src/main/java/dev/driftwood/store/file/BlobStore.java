@@ -86,9 +86,13 @@ public final class BlobStore {
 
     /** Whether the file is here at its full length. Its bytes are not read. */
     public boolean has(StoredFile file) {
-        Disk disk = disks.holding(file.getTicket());
-        return disk.calls.getOr(0L, disk.folders.pathOf(file.getTicket()).toFile()::length)
-                == ChecksummedBlobFormat.lengthOnDisk(file.getSize());
+        return lengthOf(file.getTicket()) == ChecksummedBlobFormat.lengthOnDisk(file.getSize());
+    }
+
+    /** With its checksums, or 0 if it is not here. */
+    public long lengthOf(Ticket file) {
+        Disk disk = disks.holding(file);
+        return disk.calls.getOr(0L, disk.folders.pathOf(file).toFile()::length);
     }
 
     /** Whether nothing of the file is here, for certain. */

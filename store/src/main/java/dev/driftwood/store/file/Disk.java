@@ -35,7 +35,7 @@ final class Disk {
         this.calls = calls;
         this.syncs = syncs;
         this.folders = new BlobFolders(root, syncs);
-        this.space = new DiskSpace(root, reserveBytes, clock);
+        this.space = new DiskSpace(root, reserveBytes);
         this.capacityBytes = Math.max(1, root.toFile().getTotalSpace());
     }
 
@@ -51,8 +51,22 @@ final class Disk {
         return calls.getOr(Long.MIN_VALUE, space::spareBytes);
     }
 
-    boolean isFillingUp() {
-        return space.hasJustRefused() || spareBytes() < Math.min(AMPLE_BYTES, capacityBytes / MARGINS_IN_A_DISK);
+    /** How far it is below ample room, once its uploads under way and its cached copies have gone. A disk that fails lacks nothing. */
+    long lackingBytes() {
+        return calls.getOr(0L, () -> {
+            long before = space.spareBytes();
+            if (before >= ampleBytes()) {
+                return 0L;
+            }
+            long passing = folders.passingBytes();
+            // What went while the folders were listed shows in the second look, and what came is missing from the
+            // first.
+            return Math.max(0, ampleBytes() - Math.max(before, space.spareBytes()) - passing);
+        });
+    }
+
+    private long ampleBytes() {
+        return Math.min(AMPLE_BYTES, capacityBytes / MARGINS_IN_A_DISK);
     }
 
     /** Weighted rendezvous hashing: each disk draws the least for a share of all files that matches its size. */

@@ -87,9 +87,18 @@ public final class DiskSet {
         return main.space;
     }
 
-    /** Whether files, which can go to any disk, or the shards' rows, which cannot, will soon have no room. */
-    public boolean isShortOfRoom() {
-        return main.spareBytes() < 0 || inService.stream().allMatch(Disk::isFillingUp);
+    /** What must be freed so that files, which can go to any disk, and the shards' rows, which cannot, have room for a while. */
+    public long lackingBytes() {
+        var lacking = inService.stream().mapToLong(Disk::lackingBytes).summaryStatistics();
+        if (lacking.getMin() > 0) {
+            return lacking.getSum();
+        }
+        return main.spareBytes() < 0 ? main.lackingBytes() : 0;
+    }
+
+    /** Whether any disk can spare room for what is only nice to have. */
+    public boolean hasMargin() {
+        return inService.stream().anyMatch(disk -> disk.hasMargins(1));
     }
 
     /** What a read of any one file can expect. */

@@ -1,28 +1,20 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.base.Deadline;
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.state.DiskReserve;
 import dev.driftwood.replication.state.FreeSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /**
  * Keeps files from filling the disk. What is left, the reserve, lets the logs go on, and with them reads and deletes.
  */
 public final class DiskSpace {
-    /** Long enough for each of the node's replicas to notice. */
-    private static final Duration REFUSAL_MEMORY = Duration.ofSeconds(15);
-
     private final Path folder;
     private final long reserveBytes;
-    private volatile Deadline lastRefusalForgotten;
 
-    DiskSpace(Path folder, long reserveBytes, MonotonicClock clock) {
-        this.lastRefusalForgotten = Deadline.after(clock, Duration.ZERO);
+    DiskSpace(Path folder, long reserveBytes) {
         this.folder = folder;
         this.reserveBytes = DiskReserve.sizeOn(folder, reserveBytes);
     }
@@ -37,14 +29,9 @@ public final class DiskSpace {
         return FreeSpace.under(folder).room() - reserveBytes;
     }
 
-    boolean hasJustRefused() {
-        return !lastRefusalForgotten.hasPassed();
-    }
-
     void demand(long bytes) throws DiskFullException {
         FreeSpace free = FreeSpace.under(folder);
         if (free.roomAfter(bytes) < reserveBytes) {
-            lastRefusalForgotten = Deadline.after(lastRefusalForgotten.clock(), REFUSAL_MEMORY);
             throw new DiskFullException(free.room(), reserveBytes);
         }
     }

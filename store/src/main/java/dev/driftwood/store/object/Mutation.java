@@ -23,6 +23,17 @@ public sealed interface Mutation {
         }
     }
 
+    /**
+     * Makes a new version with the bytes, ETag and metadata of an earlier one of its key, or of a kept delete. It copies no bytes, so it
+     * needs no room. Its condition also fails if that version is no longer kept.
+     */
+    record PutBack(ObjectVersion earlier, Condition condition) implements Mutation {
+        @Override
+        public ObjectName name() {
+            return earlier.name();
+        }
+    }
+
     /** Changes a version in place, so it keeps its number and its time. An empty value removes the attribute. */
     record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) implements Mutation {
         public SetAttribute(ObjectName name, String attribute, String value) {

@@ -25,6 +25,9 @@ final class ExpiredRowCollector {
     /** A holder that is still cramped says so again. One that died must not keep values out of the log for ever. */
     private static final Duration CRAMPED_NOTICE_LIFE = Duration.ofMinutes(5);
 
+    /** The mean time for which the room of a dropped row is expected back. */
+    private static final Duration COMPACTION_LAG = Duration.ofMinutes(5);
+
     private final Table table;
     private final ShardState.Builder state;
     private final HashRange range;
@@ -41,6 +44,9 @@ final class ExpiredRowCollector {
         // Two leaders that timed the same stretch must not count it twice.
         if (state.getClock() == tick.getFrom()) {
             state.setClock(tick.getFrom() + tick.getElapsedMillis());
+            long dropped = state.getDroppedInlineBytes();
+            long lag = COMPACTION_LAG.toMillis();
+            state.setDroppedInlineBytes(dropped - Math.ceilDiv(dropped * Math.min(tick.getElapsedMillis(), lag), lag));
         }
         long now = state.getClock();
         if (tick.getStampsVersions() && !state.hasStampingSince()) {
@@ -170,13 +176,12 @@ final class ExpiredRowCollector {
         ByteString name = expiry.getNameBytes();
         return switch (expiry.getWhatCase()) {
             case VERSION -> drop(RowKeys.replaced(name, expiry.getVersion()));
-            case CHAIN -> dropChain(name, expiry.getChain());
+            case CHAIN -> expireChain(name, expiry.getChain());
             case TOMBSTONE -> dropTombstone(name, expiry.getTombstone());
             case WHAT_NOT_SET -> throw new IllegalStateException("an expiry from a newer version");
         };
     }
 
-    /** None goes before the rows by which its readers find it, and so before those of any earlier version of its chain. */
     private void dropKeptDeletes(Tick tick) {
         while (state.getDeletesDropped() < state.getDeletesKept()) {
             long serial = state.getDeletesDropped() + 1;
@@ -190,40 +195,43 @@ final class ExpiredRowCollector {
                 return;
             }
             state.setDroppedDeleteMillis(Math.max(state.getDroppedDeleteMillis(), expiry.getDeletedMillis()));
-            if (!releaseChain(expiry)) {
+            if (!unpin(expiry.getNameBytes(), expiry.getChain())) {
                 return;
             }
             table.delete(RowKeys.deleteExpiry(serial));
             state.setDeletesDropped(serial);
+            if (expiry.getSize() <= ObjectMachine.MAX_INLINE_BYTES) {
+                state.setDroppedInlineBytes(state.getDroppedInlineBytes() + expiry.getSize());
+            }
         }
     }
 
     /** @return false if the batch ended first */
-    private boolean releaseChain(DeleteExpiry expiry) {
-        ByteString name = expiry.getNameBytes();
-        long chain = expiry.getChain();
-        if (chain == expiry.getVersion()) {
-            return dropChain(name, chain);
-        } else if (new KeptDeletes(table, name).lastReaderOf(chain) != expiry.getVersion()) {
-            return true;
-        } else if (!expiry.getSharesChain()) {
-            return dropChain(name, chain) && drop(RowKeys.lastDeletedOfChain(name, chain));
+    private boolean unpin(ByteString name, long chain) {
+        var pinned = PinnedChain.read(table, name, chain);
+        if (pinned.goesWithItsPin() && !dropChain(name, chain)) {
+            return false;
         }
-        table.delete(RowKeys.lastDeletedOfChain(name, chain));
-        if (KeyHead.read(table, () -> state, name).previous().getChain() != chain
-                && !new KeyHistory(table, name).readsFrom(chain)) {
-            // The version that shared it may have gone only now, and still have readers.
-            enqueue(table, state, name, Expiry.newBuilder().setChain(chain));
-        }
+        pinned.unpin(table);
         return true;
     }
 
+    private boolean expireChain(ByteString name, long chain) {
+        var pinned = PinnedChain.read(table, name, chain);
+        if (!pinned.isPinned()) {
+            return dropChain(name, chain);
+        }
+        pinned.noteExpired(table);
+        return spend();
+    }
+
     private boolean dropChain(ByteString name, long chain) {
+        var extents = new ExtentChain(table, state, name, chain);
         for (var row : table.scan(RowKeys.extent(name, chain, 0), RowKeys.extent(name, chain + 1, 0))) {
             if (!spend()) {
                 return false;
             }
-            ExtentChain.drop(table, row);
+            extents.drop(row);
         }
         return true;
     }

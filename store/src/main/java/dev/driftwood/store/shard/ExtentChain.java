@@ -5,9 +5,13 @@ import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.ChainLink;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.ShardState;
+import dev.driftwood.store.wire.Version;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,10 +26,61 @@ import java.util.List;
  *           |----- version 5 ----|
  *           |-------- version 6 -------------|
  * </pre>
+ *
+ * <p>A chain may begin with links to earlier chains of its key, so that a version comes back without a copy of its bytes.
  */
 record ExtentChain(Table table, ShardState.Builder state, ByteString name, long chain) {
     /** Small appends are joined up to this size, so that reading a long log of lines visits few rows. */
     private static final int MAX_JOINED_EXTENT_BYTES = 4 << 10;
+
+    /** Starts the chain with the content of an earlier version, and returns its size. Links are copied, so none leads to another. */
+    long beginWith(Version earlier) {
+        var links = new ArrayList<ChainLink>();
+        long from = earlier.getChain();
+        for (var row : table.scan(RowKeys.extent(name, from, 0), RowKeys.extent(name, from, earlier.getSize()))) {
+            // Only an inline extent is long enough to be lost.
+            Extent extent =
+                    row.hasLostValue() ? Extent.getDefaultInstance() : RowDecoder.parse(row.value(), Extent.parser());
+            if (!extent.hasLink()) {
+                links.add(ChainLink.newBuilder()
+                        .setChain(from)
+                        .setEnd(earlier.getSize())
+                        .build());
+                break;
+            }
+            links.add(extent.getLink());
+        }
+        long size = 0;
+        for (ChainLink link : links) {
+            PinnedChain.read(table, name, link.getChain()).pin(table);
+            putExtent(size, Extent.newBuilder().setLink(link));
+            size = link.getEnd();
+        }
+        return size;
+    }
+
+    /** The extent that holds this offset, which is no link. */
+    static Extent extentAt(TableView table, ByteString name, long chain, long offset) {
+        ByteString key = RowKeys.extent(name, chain, offset);
+        // A get is far cheaper than a seek, and most extents are asked for by their start.
+        ByteString row =
+                table.get(key).orElseGet(() -> table.floor(key).orElseThrow().value());
+        Extent extent = RowDecoder.parse(row, Extent.parser());
+        return extent.hasLink()
+                ? cutAt(
+                        extent.getLink().getEnd(),
+                        extentAt(table, name, extent.getLink().getChain(), offset))
+                : extent;
+    }
+
+    /** Only inline bytes can reach past the end of a version, since later appends are joined to them. */
+    private static Extent cutAt(long end, Extent extent) {
+        return extent.getOffset() + extent.getInline().size() > end
+                ? extent.toBuilder()
+                        .setInline(extent.getInline().substring(0, (int) (end - extent.getOffset())))
+                        .build()
+                : extent;
+    }
 
     /** Returns the chain's new size. */
     long extend(long from, List<Content> pieces, boolean isContentRetained) {
@@ -80,7 +135,7 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
     /** Removes what deleted versions have left where the next append goes. */
     void clear(long from, long to) {
         for (var row : table.scan(RowKeys.extent(name, chain, from), RowKeys.extent(name, chain, to))) {
-            drop(table, row);
+            drop(row);
         }
         if (from > 0) {
             Extent tail = RowDecoder.parse(
@@ -88,15 +143,14 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
                             .orElseThrow()
                             .value(),
                     Extent.parser());
-            if (tail.getOffset() + tail.getInline().size() > from) {
-                putExtent(
-                        tail.getOffset(),
-                        tail.toBuilder().setInline(tail.getInline().substring(0, (int) (from - tail.getOffset()))));
+            Extent kept = cutAt(from, tail);
+            if (!kept.equals(tail)) {
+                putExtent(tail.getOffset(), kept.toBuilder());
             }
         }
     }
 
-    static void drop(Table table, TableView.Entry row) {
+    void drop(TableView.Entry row) {
         table.delete(row.key());
         // Only an inline extent is long, and that one holds nothing else.
         if (row.hasLostValue()) {
@@ -107,6 +161,16 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
             ContentReferences.release(table, extent.getFile());
         } else if (extent.hasShared()) {
             DeduplicatedContent.release(table, extent.getShared());
+        } else if (extent.hasLink()) {
+            var linked = PinnedChain.read(table, name, extent.getLink().getChain());
+            if (linked.goesWithItsPin()) {
+                ExpiredRowCollector.enqueue(
+                        table,
+                        state,
+                        name,
+                        Expiry.newBuilder().setChain(extent.getLink().getChain()));
+            }
+            linked.unpin(table);
         }
     }
 }

@@ -15,23 +15,19 @@ import java.util.stream.Stream;
  *
  * <p><b>Why they are hidden.</b> They have rows of their own, which no look-up of a key and no listing of objects or versions reads.
  *
- * <p><b>Why their bytes stay.</b> Their chains of extents stay, and with them the rows by which files are repaired, moved and spared.
- * They are dropped in the order of their deletes, so the last that reads from a chain answers for it.
+ * <p><b>Why their bytes stay.</b> Each {@linkplain PinnedChain pins} its chain of extents, and with that the rows by which files are
+ * repaired, moved and spared.
  */
 record KeptDeletes(TableView table, ByteString name) {
-    /** @param version a head, with the bucket and the date of its delete */
+    /** @param version with the bucket and the date of its delete */
     static void keep(ShardUpdate shard, ByteString name, Version version) {
-        boolean isAppendedTo = version.getChain() != version.getNumber();
-        if (isAppendedTo) {
-            shard.table()
-                    .put(RowKeys.lastDeletedOfChain(name, version.getChain()), RowKeys.number(version.getNumber()));
-        }
+        PinnedChain.read(shard.table(), name, version.getChain()).pin(shard.table());
         DeleteExpiry expiry = DeleteExpiry.newBuilder()
                 .setSince(shard.state().getClock())
                 .setNameBytes(name)
                 .setVersion(version.getNumber())
                 .setChain(version.getChain())
-                .setSharesChain(isAppendedTo && new KeyHistory(shard.table(), name).readsFrom(version.getChain()))
+                .setSize(version.getSize())
                 .setDeletedMillis(version.getNoncurrentMillis())
                 .build();
         shard.state().setDeletesKept(shard.state().getDeletesKept() + 1);
@@ -41,11 +37,6 @@ record KeptDeletes(TableView table, ByteString name) {
 
     Optional<Version> find(long number) {
         return RowDecoder.get(table, RowKeys.deleted(name, number), Version.parser());
-    }
-
-    /** The number of the last that reads from a chain which other versions may share, or 0. */
-    long lastReaderOf(long chain) {
-        return RowDecoder.number(table, RowKeys.lastDeletedOfChain(name, chain), 0);
     }
 
     /** One row for each key. It seeks, since a key can be deleted a million times in a day. */

@@ -79,12 +79,20 @@ final class KeyChange {
         if (write.getNoSuchBucket()) {
             return Optional.of(new WriteResult.Rejected(Reason.NO_SUCH_BUCKET));
         }
-        if (!isAsExpected() || !holds(write.getPrecondition(), current, this::ageOf)) {
+        if (!isAsExpected() || !holds(write.getPrecondition(), current, this::ageOf) || lacksItsSource()) {
             return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
         return write.hasAppend() && sizeWithAllAppends() > ObjectMachine.MAX_OBJECT_BYTES
                 ? Optional.of(new WriteResult.Rejected(Reason.TOO_LARGE))
                 : Optional.empty();
+    }
+
+    private boolean lacksItsSource() {
+        return write.getContentOfVersion() != 0 && source().isEmpty();
+    }
+
+    private Optional<Version> source() {
+        return ShardView.version(table, name, write.getContentOfVersion()).filter(retention::isVisible);
     }
 
     private Duration ageOf(Version version) {
@@ -148,6 +156,7 @@ final class KeyChange {
 
     private WriteResult.Written put() {
         long number = takeNumber();
+        long sharedBytes = write.getContentOfVersion() != 0 ? chain(number).beginWith(source().orElseThrow()) : 0;
         retention.makeWay(last.head(), number);
         List<Content> pieces = ContentReferences.piecesOf(write);
         Version.Builder next = Version.newBuilder()
@@ -155,7 +164,7 @@ final class KeyChange {
                 .setChain(number)
                 .setSize(chain(number)
                         .extend(
-                                0,
+                                sharedBytes,
                                 write.getPartsCount() > 0 ? LinkedParts.contentOf(table, write) : pieces,
                                 isContentRetained))
                 .setEtag(pieces.size() == 1 ? pieces.getFirst().getEtag() : etagOf("", pieces, pieces.size()))
@@ -185,9 +194,14 @@ final class KeyChange {
 
     private WriteResult.Written append(Version before) {
         long number = takeNumber();
-        retention.makeWay(last.head(), before.getChain());
-        ExtentChain chain = chain(before.getChain());
-        if (before.getHasStaleTail()) {
+        // What lies past its end may still be read, so the append then goes to a chain of its own.
+        boolean forks = before.getHasStaleTail()
+                && PinnedChain.read(table, name, before.getChain()).isPinned();
+        ExtentChain chain = chain(forks ? number : before.getChain());
+        retention.makeWay(last.head(), chain.chain());
+        if (forks) {
+            chain.beginWith(before);
+        } else if (before.getHasStaleTail()) {
             retention.forgetLongerThan(before);
             chain.clear(before.getSize(), before.getSize() + ContentReferences.sizeOf(write));
         }
@@ -195,6 +209,8 @@ final class KeyChange {
         return publish(ContentDigests.removeFrom(before)
                 .setNumber(number)
                 .clearFirstNumber()
+                .setChain(chain.chain())
+                .setHasStaleTail(before.getHasStaleTail() && !forks)
                 .setSize(chain.extend(before.getSize(), pieces, isContentRetained))
                 .setEtag(etagOf(before.getEtag(), pieces, number - before.getChain() + 1)));
     }
@@ -270,10 +286,8 @@ final class KeyChange {
     private Version.Builder afterAbsence(Version version) {
         Version.Builder back = version.toBuilder();
         if (!table.isCommandFromV40OrEarlier()) {
-            back.getAbsenceBuilder()
-                    .setFromMillis(
-                            version.hasAbsence() ? version.getAbsence().getFromMillis() : version.getNoncurrentMillis())
-                    .setUntilMillis(Math.max(write.getModifiedMillis(), VersionTimes.latestOf(last.previous()) + 1));
+            VersionRetention.noteAbsence(
+                    back, version, Math.max(write.getModifiedMillis(), VersionTimes.latestOf(last.previous()) + 1));
         }
         return back;
     }

@@ -41,6 +41,7 @@ final class LinkedParts {
         return switch (extent.getPlaceCase()) {
             case FILE -> Content.newBuilder().setFile(extent.getFile());
             case SHARED -> Content.newBuilder().setShared(extent.getShared());
+            case LINK -> throw new IllegalStateException("a part never shares the bytes of another version");
             case INLINE, PLACE_NOT_SET -> Content.newBuilder().setInline(extent.getInline());
         };
     }

@@ -116,8 +116,9 @@ public final class ObjectMachine implements ReplicatedMachine {
                 Applied.newBuilder()
                         .setMore(new ExpiredRowCollector(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
-            case RELEASE_DELETES -> {
-                state.setDeletesReleased(state.getDeletesKept());
+            case RELEASE_DELETES_THROUGH -> {
+                state.setDeletesReleased(Math.clamp(
+                        command.getReleaseDeletesThrough(), state.getDeletesReleased(), state.getDeletesKept()));
                 yield Applied.newBuilder();
             }
             case FENCE -> fence(command.getFence(), table, context);
@@ -150,7 +151,7 @@ public final class ObjectMachine implements ReplicatedMachine {
         Write write = command.getWrite();
         return write.getNeedsRoom()
                 || write.hasSetAttribute()
-                || ((write.hasPut() || write.hasAppend()) && !write.hasNumbered())
+                || ((write.hasPut() || write.hasAppend()) && !write.hasNumbered() && write.getContentOfVersion() == 0)
                 || command.getSeveral().getCommandsList().stream().anyMatch(ObjectMachine::addsClientsData);
     }
 

@@ -17,9 +17,9 @@ import java.nio.ByteBuffer;
  * n sorted ~first            Version     a version or a delete marker that is kept for good, the newest first
  * l name                     number      the first number of the one among those whose id is 0
  * q sorted number            Version     a deleted version, while its delete can be undone
- * z len name chain           number      of the last among those that reads from this chain of appends
  * d serial                   DeleteExpiry  of each of those, oldest first
  * e len name chain offset    Extent
+ * z len name chain           ChainPins
  * c sha256                   bytes       that extents share
  * r sha256                   number      of extents that share them
  * x serial                   Expiry      what to collect, oldest first
@@ -93,7 +93,7 @@ final class RowKeys {
         return DELETED.concat(sorted(prefix));
     }
 
-    static ByteString lastDeletedOfChain(ByteString name, long chain) {
+    static ByteString pins(ByteString name, long chain) {
         return named('z', name, chain);
     }
 

@@ -5,6 +5,7 @@ import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.wire.DeleteExpiry;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Locate;
@@ -53,6 +54,9 @@ public final class ShardView {
 
     /** A head, a version of a {@link KeyHistory}, or one of the {@link KeptDeletes}. */
     public record Kept(String name, Version version, boolean isHead, boolean isDeleted) {}
+
+    /** @param bytes what dropping it would free */
+    public record KeptDelete(long serial, long deletedMillis, long bytes) {}
 
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
     public ShardView(TableView table, HashRange range, RecoveryEpoch era) {
@@ -228,11 +232,7 @@ public final class ShardView {
         List<Extent> extents = new ArrayList<>();
         int bytes = 0;
         for (long at = offset; at < version.getSize() && bytes < LOCATED_BYTES; at = endOf(extents.getLast())) {
-            ByteString key = RowKeys.extent(name, version.getChain(), at);
-            // A get is far cheaper than a seek, and only a first extent can start before the offset.
-            ByteString row = table.get(key)
-                    .orElseGet(() -> table.floor(key).orElseThrow().value());
-            extents.add(withItsBytes(RowDecoder.parse(row, Extent.parser())));
+            extents.add(withItsBytes(ExtentChain.extentAt(table, name, version.getChain(), at)));
             bytes += extents.getLast().getSerializedSize();
         }
         return extents;
@@ -248,6 +248,22 @@ public final class ShardView {
 
     public RecentDeletions deletions(long afterSerial, long lastSerial, int limit) {
         return RecentDeletions.read(table, afterSerial, lastSerial, limit);
+    }
+
+    /** The oldest with serials above {@code after}. */
+    public List<KeptDelete> keptDeletes(long after, int limit) {
+        List<KeptDelete> kept = new ArrayList<>();
+        for (var row : table.scan(RowKeys.deleteExpiry(after + 1), RowKeys.deleteExpiry(after + 1 + limit))) {
+            DeleteExpiry expiry = RowDecoder.parse(row.value(), DeleteExpiry.parser());
+            boolean isOnlyReader = range.contains(KeyHash.of(expiry.getName()))
+                    && PinnedChain.read(table, expiry.getNameBytes(), expiry.getChain())
+                                    .pins()
+                                    .getCount()
+                            == 1;
+            kept.add(new KeptDelete(
+                    RowKeys.lastNumber(row.key()), expiry.getDeletedMillis(), isOnlyReader ? expiry.getSize() : 0));
+        }
+        return kept;
     }
 
     public Scanned scan(Scan request) {

@@ -36,7 +36,7 @@ record VersionRetention(ShardUpdate shard, Write write) {
         if (write.getVersioning() == Versioning.SUSPENDED) {
             history().find(0, Optional.empty()).filter(this::isVisible).ifPresent(replaced -> {
                 KeyHistory.remove(shard.table(), write.getNameBytes(), replaced);
-                discard(replaced, head.map(Version::getChain).orElse(0L));
+                remove(replaced, head.map(Version::getChain).orElse(0L));
             });
         }
         head.or(this::currentMarker).ifPresent(replaced -> displace(replaced, nextChain));
@@ -68,18 +68,31 @@ record VersionRetention(ShardUpdate shard, Write write) {
                 && !OrphanedObjects.isOfADeletedBucket(replaced, bucket())
                 && !shard.table().isCommandFromV40OrEarlier()) {
             keep(replaced);
-        } else if (canBeUndone() && isVisible(replaced) && !replaced.getIsDeleteMarker()) {
-            keepForReaders(replaced);
-            KeptDeletes.keep(
-                    shard,
-                    write.getNameBytes(),
-                    replaced.toBuilder()
-                            .setBucketId(write.getBucketId())
-                            .setNoncurrentMillis(endOf(replaced))
-                            .build());
         } else {
-            discard(replaced, nextChain);
+            remove(replaced, nextChain);
         }
+    }
+
+    /** Whatever a delete removes without naming it is kept, be it the head or the history's version without an id. */
+    private void remove(Version version, long chainInUse) {
+        discard(version, chainInUse);
+        if (canBeUndone() && isVisible(version) && !version.getIsDeleteMarker()) {
+            Version.Builder kept =
+                    version.toBuilder().setBucketId(write.getBucketId()).setNoncurrentMillis(endOf(version));
+            if (version.getNoncurrentMillis() != 0) {
+                noteAbsence(kept, version, endOf(version));
+            }
+            KeptDeletes.keep(shard, write.getNameBytes(), kept.build());
+        }
+    }
+
+    static void noteAbsence(Version.Builder changed, Version noncurrent, long untilMillis) {
+        changed.getAbsenceBuilder()
+                .setFromMillis(
+                        noncurrent.hasAbsence()
+                                ? noncurrent.getAbsence().getFromMillis()
+                                : noncurrent.getNoncurrentMillis())
+                .setUntilMillis(untilMillis);
     }
 
     private long endOf(Version replaced) {
@@ -113,14 +126,10 @@ record VersionRetention(ShardUpdate shard, Write write) {
             return;
         }
         keepForReaders(version);
-        if (version.getChain() != chainInUse && !(mayShareChain(version) && isStillRead(version.getChain()))) {
+        if (version.getChain() != chainInUse
+                && !(mayShareChain(version) && history().readsFrom(version.getChain()))) {
             expire(Expiry.newBuilder().setChain(version.getChain()));
         }
-    }
-
-    private boolean isStillRead(long chain) {
-        return history().readsFrom(chain)
-                || new KeptDeletes(shard.table(), write.getNameBytes()).lastReaderOf(chain) != 0;
     }
 
     private void keepForReaders(Version version) {
@@ -138,13 +147,10 @@ record VersionRetention(ShardUpdate shard, Write write) {
     /** Before an append overwrites the bytes of deleted versions, their readers must find them gone. */
     void forgetLongerThan(Version head) {
         ByteString name = write.getNameBytes();
-        long first = KeyHistory.firstNumberOf(head);
-        forgetLongerThan(head, RowKeys.replaced(name, first), RowKeys.replaced(name, head.getNumber()));
-        forgetLongerThan(head, RowKeys.deleted(name, first), RowKeys.deleted(name, head.getNumber()));
-    }
-
-    private void forgetLongerThan(Version head, ByteString from, ByteString end) {
-        for (var row : shard.table().scan(from, end)) {
+        for (var row : shard.table()
+                .scan(
+                        RowKeys.replaced(name, KeyHistory.firstNumberOf(head)),
+                        RowKeys.replaced(name, head.getNumber()))) {
             Version deleted = RowDecoder.parse(row.value(), Version.parser());
             if (deleted.getChain() == head.getChain() && deleted.getSize() > head.getSize()) {
                 shard.table().delete(row.key());

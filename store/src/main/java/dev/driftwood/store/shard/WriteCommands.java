@@ -46,6 +46,12 @@ public final class WriteCommands {
             case Mutation.Put put ->
                 put(new PutRequest(put.name(), put.metadata(), put.condition()), inline(put.bytes()), now)
                         .mergeFrom(causedBy(put.causes()));
+            case Mutation.PutBack(var earlier, var condition) ->
+                put(
+                                new PutRequest(earlier.name(), earlier.metadata(), condition),
+                                Content.newBuilder().setEtag(earlier.etag()),
+                                now)
+                        .setContentOfVersion(earlier.version());
             case Mutation.Append append ->
                 to(append.name(), Condition.ALWAYS, now)
                         .setAppend(inline(append.bytes()))

@@ -34,7 +34,6 @@ final class ShardClockTicker implements PeriodicTask.Round {
     private final ShardId shard;
     private final Duration period;
     private long reading = -1;
-    private long releasedAt = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
     ShardClockTicker(StoreMaintenance.Node node, HomeLiveness homes, ShardId shard) {
@@ -57,7 +56,6 @@ final class ShardClockTicker implements PeriodicTask.Round {
         if (state.isPresent()) {
             reportRoom(state.get());
             tickIfDue(state.get());
-            releaseDeletesIfShortOfRoom(state.get());
         }
     }
 
@@ -111,18 +109,6 @@ final class ShardClockTicker implements PeriodicTask.Round {
             Cramped.Builder notice =
                     Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);
             shards.propose(shard, Command.newBuilder().setCramped(notice).build(), Deadline.after(PROPOSAL_PATIENCE));
-        }
-    }
-
-    /** Only a tick drops any, so once between two ticks is enough. */
-    private void releaseDeletesIfShortOfRoom(ShardState state) throws NotApplied, OutcomeUnknown {
-        if (state.getClock() != releasedAt
-                && state.getDeletesKept() > Math.max(state.getDeletesReleased(), state.getDeletesDropped())
-                && node.shelf().disks().isShortOfRoom()
-                && isVoter()) {
-            shards.propose(
-                    shard, Command.newBuilder().setReleaseDeletes(true).build(), Deadline.after(PROPOSAL_PATIENCE));
-            releasedAt = state.getClock();
         }
     }
 

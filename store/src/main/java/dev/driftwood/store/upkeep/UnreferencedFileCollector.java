@@ -3,6 +3,7 @@ package dev.driftwood.store.upkeep;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.map.HashRange;
@@ -42,10 +43,12 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
     private final StoreMaintenance.Node node;
     private final LastCopyHandoff offers;
     private final Counter collected;
+    private final KeptDeleteRelease keptDeletes;
 
     /** For each range that this pass has found files of but no replica: the hashes whose files may go, if any. */
     private final Map<HashRange, Optional<Departure>> absent = new HashMap<>();
 
+    private long unnamedBytes;
     private long waitingNanos;
     private long restedNanos;
 
@@ -55,9 +58,13 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
      */
     private record Departure(DeletionFence.Doubt doubt, HashRange disowned, Set<NodeId> voters, Deadline turn) {}
 
+    /** @param garbage those that no version can come to name */
+    private record Unnamed(List<Ticket> all, List<Ticket> garbage) {}
+
     UnreferencedFileCollector(StoreMaintenance.Node node, LastCopyHandoff offers, MeterRegistry meters) {
         this.node = node;
         this.offers = offers;
+        this.keptDeletes = new KeptDeleteRelease(node, MonotonicClock.SYSTEM);
         this.collected = StoreCounter.COLLECTED.in(meters);
     }
 
@@ -70,7 +77,9 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
         long start = System.nanoTime();
         waitingNanos = 0;
         restedNanos = 0;
+        unnamedBytes = 0;
         absent.clear();
+        keptDeletes.beforePass();
         node.shelf()
                 .dropStalledChunks(ShardClockTicker.periodFor(node.settings()).multipliedBy(2));
         node.shelf().visit(batch -> {
@@ -83,6 +92,9 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
             }
         });
         node.custody().doubtOnly(absent.keySet());
+        long measured = System.nanoTime();
+        keptDeletes.afterPass(unnamedBytes);
+        waitingNanos += System.nanoTime() - measured;
         rest(start);
     }
 
@@ -97,13 +109,18 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
     }
 
     private void sweep(HashRange range, List<Ticket> files) throws IOException {
-        Optional<List<Ticket>> garbage =
-                node.shards().readHere(node.shards().of(files.getFirst()), (view, _) -> view.garbageAmong(files));
+        Optional<Unnamed> unnamed = node.shards().readHere(node.shards().of(files.getFirst()), (view, _) -> {
+            List<Ticket> all = files.stream().filter(file -> !view.names(file)).toList();
+            return new Unnamed(all, view.garbageAmong(all));
+        });
         long start = System.nanoTime();
-        if (garbage.isPresent()) {
-            for (Ticket file : garbage.get()) {
+        if (unnamed.isPresent()) {
+            for (Ticket file : unnamed.get().garbage()) {
                 collected.increment(node.shelf().delete(file) ? 1 : 0);
             }
+            unnamedBytes += unnamed.get().all().stream()
+                    .mapToLong(node.shelf()::lengthOf)
+                    .sum();
         } else {
             Optional<Departure> departure = absent.computeIfAbsent(range, this::departureFrom);
             if (departure.isPresent()) {

@@ -4,8 +4,10 @@ import static dev.driftwood.store.shard.MemoryShard.KEEP_REPLACED;
 import static dev.driftwood.store.shard.MemoryShard.appending;
 import static dev.driftwood.store.shard.MemoryShard.deleting;
 import static dev.driftwood.store.shard.MemoryShard.putting;
+import static dev.driftwood.store.shard.MemoryShard.puttingBack;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.WriteResult;
@@ -77,15 +79,65 @@ class KeptDeletesTest {
     void aHolderThatIsShortOfRoomEndsTheDayOfEarlierDeletesButNotTheirReaders() {
         put("a", "early");
         delete("a");
-        shard.apply(Command.newBuilder().setReleaseDeletes(true).build());
         put("b", "late");
         delete("b");
+        shard.apply(Command.newBuilder().setReleaseDeletesThrough(1).build());
 
         age(shard, KEEP_REPLACED - 1);
         assertThat(kept(shard, "a", 0)).contains("early");
         age(shard, 1);
         assertThat(kept(shard, "a", 0)).isEmpty();
         assertThat(kept(shard, "b", 0)).contains("late");
+        assertThat(shard.view().state().getDroppedInlineBytes())
+                .as("until they are compacted")
+                .isEqualTo("early".length());
+    }
+
+    @Test
+    void whatIsPutBackIsNotCopiedAndOutlivesItsKeptDelete() {
+        String text = "x".repeat(200_000);
+        put("a", text);
+        long last = send(shard.uploaded(appending("a", " file")));
+        delete("a");
+        age(shard, DAY - 1);
+
+        send(puttingBack("a", last));
+
+        assertThat(shard.table.scanPrefix(ByteString.EMPTY))
+                .filteredOn(row -> row.value().size() > 1000)
+                .hasSize(4);
+        assertThat(shard.view().keptDeletes(0, 9))
+                .map(ShardView.KeptDelete::bytes)
+                .as("what dropping it frees")
+                .containsExactly(0L);
+        age(shard, DAY);
+        send(appending("a", " more"));
+        assertThat(shard.read("a")).contains(text + " file more");
+        delete("a");
+        age(shard, DAY);
+        assertNothingIsLeft(shard);
+    }
+
+    @Test
+    void whatIsNoLongerKeptIsNotPutBack() {
+        long number = put("a", "old");
+        delete("a");
+        age(shard, DAY);
+
+        assertThat(shard.result(puttingBack("a", number).setTicket(shard.ticket())))
+                .isEqualTo(new WriteResult.ConditionFailed(false));
+    }
+
+    @Test
+    void aDeleteKeepsTheVersionWithoutAnIdThatItRemovesFromUnderAMarker() {
+        put("a", "old");
+        versioning = Versioning.ENABLED;
+        delete("a");
+        versioning = Versioning.SUSPENDED;
+        delete("a");
+
+        age(shard, DAY - 1);
+        assertThat(kept(shard, "a", 0)).contains("old");
     }
 
     @Test
@@ -137,12 +189,13 @@ class KeptDeletesTest {
     }
 
     @Test
-    void aKeptDeleteWhoseBytesAnAppendOverwritesIsNotOfferedWithOthers() {
+    void anAppendToAVersionThatCameBackLeavesAKeptDeleteWhole() {
         deleteALogThatExtendsAnOldVersion();
         send(deleting("log", Condition.ALWAYS).setVersionId(0));
         send(appending("log", " six"));
 
-        assertThat(kept(shard, "log", 0)).isEmpty();
+        age(shard, DAY - 1);
+        assertThat(kept(shard, "log", 0)).contains("one two");
         age(shard, DAY);
         age(shard, DAY);
         assertThat(shard.read("log")).contains("one six");
@@ -203,11 +256,7 @@ class KeptDeletesTest {
     }
 
     private static void age(MemoryShard holder, long millis) {
-        Command.Builder tick = MemoryShard.tick(holder.clock(), millis).toBuilder();
-        tick.getTickBuilder().setKeepDeletedMillis(DAY);
-        while (holder.apply(tick.build()).getMore()) {
-            assertThat(holder.clock()).isEqualTo(tick.getTick().getFrom() + millis);
-        }
+        holder.age(millis, DAY);
         holder.sweep();
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Shared;
 import dev.driftwood.testing.ExpectedToFail;
 import java.util.Optional;
@@ -25,7 +26,8 @@ class LostContentTest {
         ByteString key = RowKeys.extent(ByteString.copyFromUtf8("box/key"), 1, 0);
         table.put(key, ROT);
 
-        ExtentChain.drop(table, new TableView.Entry(key, ROT, Optional.of(new IllegalStateException("it is lost"))));
+        new ExtentChain(table, ShardState.newBuilder(), ByteString.copyFromUtf8("box/key"), 1)
+                .drop(new TableView.Entry(key, ROT, Optional.of(new IllegalStateException("it is lost"))));
 
         assertThat(table.size()).isZero();
     }

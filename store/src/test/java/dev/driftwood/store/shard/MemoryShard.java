@@ -103,6 +103,10 @@ public final class MemoryShard {
         return command(new Mutation.Append(name(key), ByteString.copyFromUtf8(text)));
     }
 
+    static Write.Builder puttingBack(String key, long version) {
+        return putting(key, "", Condition.ALWAYS).setContentOfVersion(version);
+    }
+
     static Write.Builder deleting(String key, Condition condition) {
         return command(new Mutation.Delete(name(key), condition));
     }
@@ -143,9 +147,14 @@ public final class MemoryShard {
 
     /** Returns how many ticks it took to collect all that was due. */
     int age(long millis) {
-        Command tick = tick(clock(), millis);
+        return age(millis, 0);
+    }
+
+    int age(long millis, long keepDeleted) {
+        Command.Builder tick = tick(clock(), millis).toBuilder();
+        tick.getTickBuilder().setKeepDeletedMillis(keepDeleted);
         int ticks = 1;
-        while (apply(tick).getMore()) {
+        while (apply(tick.build()).getMore()) {
             ticks++;
         }
         return ticks;

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,7 +38,13 @@ class VersionHistoryModelTest {
 
     private record Opened(String key, long number, String text) {}
 
+    /** @param until the shard's clock when it may go */
+    private record Deleted(Opened version, long until) {}
+
+    private static final long KEEP_DELETED = 150;
+
     private final MemoryShard shard = new MemoryShard();
+    private final List<Deleted> deleted = new ArrayList<>();
     private final Map<String, List<Kept>> model = new HashMap<>();
     private final List<Opened> opened = new ArrayList<>();
     private final Map<String, Long> lastNumbers = new HashMap<>();
@@ -59,6 +66,12 @@ class VersionHistoryModelTest {
             opened.forEach(pin -> assertThat(shard.read(pin.key(), pin.number(), 0))
                     .as("what a reader has opened is whole or gone")
                     .isIn(Optional.of(pin.text()), Optional.empty()));
+            deleted.removeIf(kept -> kept.until() <= shard.clock());
+            deleted.stream()
+                    .map(Deleted::version)
+                    .forEach(kept -> assertThat(shard.read(kept.key(), kept.number(), 0))
+                            .as("what a delete has removed")
+                            .contains(kept.text()));
         }
         Scanned listed = shard.view()
                 .scan(Scan.newBuilder()
@@ -83,7 +96,10 @@ class VersionHistoryModelTest {
                                 half,
                                 MemoryShard.deleting(key, Condition.ALWAYS).setVersionId(kept.id())));
             }
-            half.age(MemoryShard.TICKET_LIFE + 1);
+            // A chain that only links have kept goes one turn after them.
+            while (half.table.size() > 2 && half.clock() < 10_000) {
+                half.age(MemoryShard.TICKET_LIFE + 1);
+            }
             assertThat(half.table.size()).as("the state and the fence").isEqualTo(2);
         }
     }
@@ -118,16 +134,40 @@ class VersionHistoryModelTest {
     private void act(Random random, String key) {
         String text = Integer.toString(random.nextInt(1 << random.nextInt(1, 30)));
         UnaryOperator<Write.Builder> place = random.nextInt(3) == 0 ? shard::uploaded : UnaryOperator.identity();
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(14)) {
             case 0, 1 -> make(key, place.apply(MemoryShard.putting(key, text, Condition.ALWAYS)), Optional.of(text));
             case 2, 3, 4 ->
                 make(
                         key,
                         place.apply(MemoryShard.appending(key, text)),
                         Optional.of(current(key).orElse("") + text));
-            case 5 -> make(key, MemoryShard.deleting(key, Condition.ALWAYS), Optional.empty());
+            case 5 -> {
+                versionsOf(key).stream()
+                        .filter(kept -> kept.id() == 0 && kept.text().isPresent() && mode != Versioning.ENABLED)
+                        .forEach(kept -> deleted.add(new Deleted(
+                                new Opened(
+                                        key,
+                                        lastNumberOfNullVersion(key),
+                                        kept.text().orElseThrow()),
+                                shard.clock() + KEEP_DELETED)));
+                make(key, MemoryShard.deleting(key, Condition.ALWAYS), Optional.empty());
+            }
+            case 8, 9 -> {
+                List<Opened> sources = Stream.concat(
+                                deleted.stream()
+                                        .map(Deleted::version)
+                                        .filter(kept -> kept.key().equals(key)),
+                                versionsOf(key).stream()
+                                        .filter(kept -> kept.text().isPresent())
+                                        .map(kept -> opened(key, kept)))
+                        .toList();
+                if (!sources.isEmpty()) {
+                    Opened source = sources.get(random.nextInt(sources.size()));
+                    make(key, MemoryShard.puttingBack(key, source.number()), Optional.of(source.text()));
+                }
+            }
             case 6 -> {
-                shard.age(random.nextInt(40));
+                shard.age(random.nextInt(40), KEEP_DELETED);
                 shard.sweep();
                 opened.removeIf(pin -> shard.read(pin.key(), pin.number(), 0).isEmpty());
             }
@@ -146,6 +186,25 @@ class VersionHistoryModelTest {
                         send(shard, MemoryShard.deleting(key, Condition.ALWAYS).setVersionId(id)));
             }
         }
+    }
+
+    private long lastNumberOfNullVersion(String key) {
+        ByteString name = ByteString.copyFromUtf8("box/" + key);
+        return new KeyHistory(shard.table, name)
+                .find(0, KeyHead.read(shard.table, shard.view()::state, name).head())
+                .orElseThrow()
+                .getNumber();
+    }
+
+    private Opened opened(String key, Kept kept) {
+        Locate byId = Locate.newBuilder()
+                .setName("box/" + key)
+                .setVersionId(kept.id())
+                .build();
+        return new Opened(
+                key,
+                shard.view().locate(byId).getVersion().getNumber(),
+                kept.text().orElseThrow());
     }
 
     private void make(String key, Write.Builder write, Optional<String> text) {

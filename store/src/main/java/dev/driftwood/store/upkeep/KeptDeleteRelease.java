@@ -1,0 +1,136 @@
+package dev.driftwood.store.upkeep;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.ShardView.KeptDelete;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ShardState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives up the oldest kept deletes of the shards in which this node votes, and only as many as its disks lack room for.
+ *
+ * <p><b>Why no more go.</b> Room returns long after a release, so what is on its way counts as free. A kept delete is first released,
+ * then dropped, and then its files are collected or its rows compacted. The deletes are listed before the collector's pass and the disks are measured after it,
+ * so one that moves on meanwhile is counted at least once.
+ */
+final class KeptDeleteRelease {
+    private static final Logger log = LoggerFactory.getLogger(KeptDeleteRelease.class);
+    private static final Duration PROPOSAL_PATIENCE = Duration.ofSeconds(5);
+    private static final int PAGE = 256;
+
+    /** Bounds the memory of one pass. The next goes on. */
+    private static final int MOST_CANDIDATES = 1 << 16;
+
+    private final StoreMaintenance.Node node;
+    private final MonotonicClock clock;
+    private final List<Candidate> oldestFirst = new ArrayList<>();
+    private long releasedBytes;
+
+    /** A large file that is being deleted takes room for a moment and is in no folder. So a lack must show after two passes in a row. */
+    private long lackedBytes;
+
+    private record Candidate(ShardId shard, KeptDelete delete) {}
+
+    private record Queue(ShardId shard, long releasedThrough, Deque<KeptDelete> page) {}
+
+    KeptDeleteRelease(StoreMaintenance.Node node, MonotonicClock clock) {
+        this.node = node;
+        this.clock = clock;
+    }
+
+    void beforePass() {
+        oldestFirst.clear();
+        releasedBytes = 0;
+        if (lackedBytes <= 0) {
+            return;
+        }
+        var queues = new PriorityQueue<Queue>(
+                Comparator.comparingLong(queue -> queue.page().getFirst().deletedMillis()));
+        for (ShardId shard : node.shards().here()) {
+            // A newcomer without room is sent away.
+            node.shards()
+                    .readHere(
+                            shard,
+                            (view, context) -> context.roster().voters().contains(node.self())
+                                    ? queueOf(shard, view)
+                                    : Optional.<Queue>empty())
+                    .flatMap(queue -> queue)
+                    .ifPresent(queues::add);
+        }
+        for (long bytes = 0; !queues.isEmpty(); ) {
+            Queue queue = queues.remove();
+            KeptDelete next = queue.page().removeFirst();
+            if (next.serial() <= queue.releasedThrough()) {
+                releasedBytes += next.bytes();
+            } else if (bytes < lackedBytes && oldestFirst.size() < MOST_CANDIDATES) {
+                bytes += next.bytes();
+                oldestFirst.add(new Candidate(queue.shard(), next));
+            } else {
+                continue;
+            }
+            if (queue.page().isEmpty()) {
+                node.shards()
+                        .readHere(queue.shard(), (view, _) -> view.keptDeletes(next.serial(), PAGE))
+                        .ifPresent(queue.page()::addAll);
+            }
+            if (!queue.page().isEmpty()) {
+                queues.add(queue);
+            }
+        }
+    }
+
+    private Optional<Queue> queueOf(ShardId shard, ShardView view) {
+        ShardState state = view.state();
+        releasedBytes += state.getDroppedInlineBytes();
+        var page = new ArrayDeque<>(view.keptDeletes(state.getDeletesDropped(), PAGE));
+        return Optional.of(new Queue(shard, state.getDeletesReleased(), page)).filter(_ -> !page.isEmpty());
+    }
+
+    /** @param unnamedBytes of the files that no version names, and that the pass could not yet delete */
+    void afterPass(long unnamedBytes) {
+        long lacking = node.shelf().disks().lackingBytes() - unnamedBytes;
+        long wanted = Math.min(lacking, lackedBytes) - releasedBytes;
+        lackedBytes = lacking;
+        Map<ShardId, Long> through = new HashMap<>();
+        for (int i = 0; i < oldestFirst.size() && wanted > 0; i++) {
+            Candidate next = oldestFirst.get(i);
+            through.put(next.shard(), next.delete().serial());
+            wanted -= next.delete().bytes();
+        }
+        oldestFirst.clear();
+        if (!through.isEmpty()) {
+            log.warn("The disks lack {} bytes, so the oldest deletes can soon no longer be undone", lacking);
+        }
+        through.forEach(this::release);
+    }
+
+    private void release(ShardId shard, long serial) {
+        try {
+            node.shards()
+                    .propose(
+                            shard,
+                            Command.newBuilder()
+                                    .setReleaseDeletesThrough(serial)
+                                    .build(),
+                            Deadline.after(clock, PROPOSAL_PATIENCE));
+        } catch (NotApplied | OutcomeUnknown failure) {
+            log.debug("{} is asked again after the next pass: {}", shard, failure.toString());
+        }
+    }
+}
