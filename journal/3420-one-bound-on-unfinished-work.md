@@ -1,7 +1,5 @@
 # One bound on unfinished work
 
-**This rule is not in the product yet.** It is commit 834755ca, which is in the history but was merged without its changes. `git cherry-pick 834755ca` takes it up again.
-
 **The problem.** Above capacity nearly everything was late. Each flow had a token bucket that was steered by forecast delays, and a
 flood makes dozens of objects hot, each with a bucket of its own. At a37c69a0, five nodes with real compilers on seven cores of a busy
 machine got 20 small calls a second out on time when 11,000 were offered, and 9 thumbnails of 3,000. Their capacities were 1,750 and 300.

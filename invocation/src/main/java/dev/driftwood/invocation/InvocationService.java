@@ -40,7 +40,6 @@ import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.RankClockGossip;
-import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
@@ -277,11 +276,6 @@ public final class InvocationService implements AutoCloseable {
                         new SpeculationBudget(),
                         new SecondSends(homes, clock),
                         clock),
-                new ResendThrottle(
-                        slowStart::isCold,
-                        memory.part("held refusals", memory.capacityBytes() / 16),
-                        clock::nanos,
-                        time -> Deadline.after(clock, time).pause(time)),
                 lostWrites::checked);
         renditions = new Renditions(
                 settings.renditions(),

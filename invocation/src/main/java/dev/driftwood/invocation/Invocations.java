@@ -7,7 +7,6 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
-import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -28,15 +27,13 @@ public final class Invocations {
     private final HomeClient homes;
     private final ShardCircuitBreaker breaker;
     private final InvocationIdGenerator newIds;
-    private final ResendThrottle refusals;
     private final UnaryOperator<Entry> audit;
 
     /** @param audit corrects an entry whose writes a revival has lost */
-    Invocations(SendAdmission admission, Submitter submitter, ResendThrottle refusals, UnaryOperator<Entry> audit) {
+    Invocations(SendAdmission admission, Submitter submitter, UnaryOperator<Entry> audit) {
         this.audit = audit;
         this.admission = admission;
         this.submitter = submitter;
-        this.refusals = refusals;
         homes = submitter.homes();
         breaker = submitter.breaker();
         newIds = new InvocationIdGenerator(breaker);
@@ -44,13 +41,7 @@ public final class Invocations {
 
     /** @param wait how long to wait for the end once it is accepted; after that the record is returned as pending */
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
-        InvocationReply reply = invoke(request, Optional.empty(), wait);
-        if (reply instanceof InvocationReply.Refused refused
-                && (refused.reason() == Reason.OVERLOADED || refused.reason() == Reason.UNAVAILABLE)) {
-            refusals.await(
-                    SendAdmission.bytesToWait(request), () -> submitter.host().lag());
-        }
-        return reply;
+        return invoke(request, Optional.empty(), wait);
     }
 
     /**

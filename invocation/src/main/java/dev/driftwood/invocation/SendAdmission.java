@@ -43,7 +43,7 @@ final class SendAdmission {
     record WithoutFunction(Reason reason, String message, Budget.Lease place) implements Answer {}
 
     /**
-     * @param isNewWork whether it has passed its flow's limiter
+     * @param isNewWork whether a client has sent it, and it may run
      * @param knownObstacle what stopped the same send before. If that is present, the send may only join its id's invocation
      */
     record Permit(
@@ -97,7 +97,7 @@ final class SendAdmission {
         this.clock = clock;
     }
 
-    /** It may wait for the flow's turn. The caller must close the permit or the place in the answer. */
+    /** The caller must close the permit or the place in the answer. */
     Answer admit(InvocationRequest request, Optional<Origin> origin) {
         if (!slowStart.hasBegun() && !request.isPartOfAdmittedCall()) {
             return new Rejected(
@@ -142,7 +142,7 @@ final class SendAdmission {
                 Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
     }
 
-    static long bytesToWait(InvocationRequest request) {
+    private static long bytesToWait(InvocationRequest request) {
         return WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length();
     }
 
@@ -162,11 +162,12 @@ final class SendAdmission {
         }
         Request described = describe(request, origin, code.get());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(described);
-        // Triggers have been admitted already, as background work.
-        boolean isNewWork = knownObstacle.isEmpty() && origin.isEmpty() && !request.isPartOfAdmittedCall();
-        Optional<Request> admitted = isNewWork
-                ? host.admit(described)
-                : Optional.of(described).filter(_ -> knownObstacle.isEmpty() || host.admitQuestion());
+        boolean isOfAClient = origin.isEmpty() && !request.isPartOfAdmittedCall();
+        boolean isNewWork = isOfAClient && knownObstacle.isEmpty();
+        Optional<Request> admitted = isOfAClient ? host.admit(described) : Optional.of(described);
+        if (origin.isPresent()) {
+            host.countBackground(described);
+        }
         return admitted.isPresent()
                 ? new Admitted(new Permit(
                         admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))

@@ -84,9 +84,6 @@ record Submitter(
                         .<Result>map(Result.Withdrawn::new)
                         .orElseGet(() -> new Result.Denied("its event is not waiting"));
             }
-            if (permit.isNewWork()) {
-                host.observeCommit(request, send.commitLatency());
-            }
             var digest = RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments());
             if (!verdict.getEntry().getRequestDigest().equals(digest)) {
                 return new Result.Denied("this id already names a request with another function or other arguments");
@@ -205,7 +202,7 @@ record Submitter(
     private Entry askHome(Entry known, Deadline deadline) {
         try {
             String id = known.getRequest().getId();
-            return breaker.mayAnswer(InvocationIds.homeOf(id)) && host.admitQuestion()
+            return breaker.mayAnswer(InvocationIds.homeOf(id))
                     ? homes.find(id, deadline.remaining().plus(LAST_ASK_PATIENCE))
                             .filter(found -> InvocationNumber.of(found).equals(InvocationNumber.of(known)))
                             .orElse(known)

@@ -20,7 +20,6 @@ import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
-import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -177,7 +176,6 @@ class CrowdedGatewayTest {
                         new RankClock(clock, Instant.EPOCH),
                         clock),
                 submitter,
-                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
                 entry -> entry);
     }
 }

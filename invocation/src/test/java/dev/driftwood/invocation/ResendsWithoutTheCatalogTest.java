@@ -15,7 +15,6 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.RankClock;
-import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
@@ -104,7 +103,6 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         new SpeculationBudget(),
                         new SecondSends(homes, clock),
                         clock),
-                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
                 entry -> entry);
         return invocations.invoke(
                 new InvocationRequest(id, "count", "{}", Grants.of(Code.getDefaultInstance())), Duration.ZERO);

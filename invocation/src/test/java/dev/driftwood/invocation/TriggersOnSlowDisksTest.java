@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.host.AttemptExecutor;
+import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.tracing.Tracing;
@@ -15,6 +18,7 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.testing.ExpectedToFail;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -30,7 +34,7 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
             LoneTransport.SELF,
             null,
             new ShardCircuitBreaker(this),
-            null,
+            hostThatOnlyAdmits(),
             new Budget("waiters", 1 << 20),
             Tracing.OFF,
             warm(),
@@ -65,6 +69,17 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
         return admission.admit(
                 new InvocationRequest("id", "", "{}", Grants.ALL, order, "", ""),
                 Optional.of(Origin.getDefaultInstance()));
+    }
+
+    @SuppressWarnings("NullAway")
+    private static AttemptExecutor hostThatOnlyAdmits() {
+        var admission = new InvocationAdmission(
+                new AdmissionController(1, () -> Duration.ZERO, () -> 0),
+                null,
+                () -> true,
+                null,
+                new SimpleMeterRegistry());
+        return new AttemptExecutor(null, null, null, null, admission, null, null, null);
     }
 
     private static SlowStart warm() {

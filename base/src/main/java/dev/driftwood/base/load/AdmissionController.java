@@ -1,176 +1,238 @@
 package dev.driftwood.base.load;
 
+import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.SequencedMap;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The one way into a node for clients' work. It lets each {@link AdmissionFlow} in no faster than the cluster gets through it, so
- * that the excess waits or is refused here, where it costs little and is in nobody else's way. Thread-safe.
+ * The one way into a node for clients' work. It answers at once, and holds nothing back. Thread-safe.
  *
- * <p>It goes by queueing delay and not by the latency of requests, because an election or a dead peer makes requests slow without
- * anything being overloaded. Each flow has a {@link FlowLimiter} of its own, since flows meet different queues: one for
- * a hot object meets only those of the object's holders. {@link FlowRateController} says why that is fair, and why it settles.
+ * <p><b>The rule.</b> A request is refused if the node's unfinished work is more than ends within a <em>horizon</em>, at the
+ * {@link NodePace} of late. By Little's law, what is admitted then takes about that long, whichever resource is short. Requests are
+ * weighed by CPU time, but only against each other: a weight that is wrong is as wrong in the pace, and cancels out.
+ *
+ * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. Nor
+ * overdue requests, unless there are signs of a queue, since they may only be waiting for a dead shard or a stalled disk.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
     public static final Duration LOOK_UP_COST = Duration.ofNanos(500_000);
 
     /** The same for a commit. */
-    public static final Duration COMMIT_COST = Duration.ofMillis(1);
+    public static final Duration COMMIT_COST = Duration.ofMillis(2);
 
-    public static final Duration TICK = Duration.ofMillis(5);
+    /** In seconds. A burst may take most of the second that a call has. */
+    private static final double HORIZON_OF_A_BURST = 0.7;
 
-    private static final int MAX_FLOWS = 4096;
+    /** A lasting queue gains nothing by its length, and its slowest calls take twice the mean. */
+    private static final double HORIZON_OF_A_FLOOD = 0.35;
 
-    /** Each function and each hot object is a flow, so a bound for each flow is none for the node. */
-    private static final int MOST_CALLS_WHILE_OVERWHELMED = 4;
+    private static final double HORIZON_OF_BACKGROUND_BESIDE_CALLERS = 0.15;
+
+    /** A burst becomes a flood by degrees, as the share of refusals rises to this. */
+    private static final double REFUSED_IN_A_FLOOD = 0.25;
+
+    /** A long call takes one core, however long it is. With this share of the horizon each, there are enough to keep the cores busy. */
+    private static final double MOST_OF_THE_HORIZON = 0.7;
+
+    /** Requests come at random, so they may exceed the bound by so many standard deviations, and by a quarter of that in a flood. */
+    private static final double DEVIATIONS = 2;
+
+    private static final int FAR_MORE = 2;
+
+    /** In seconds. A call that waits longer is slow. */
+    private static final double SLOW_AFTER = 0.15;
+
+    /** A dead shard or a slow disk delays some calls. Only a queue delays nearly all. */
+    private static final double SLOW_SHARE_OF_A_QUEUE = 0.75;
+
+    /** Messages wait this long for a thread only on a node that is cold or crowded, where perhaps no call ends at all. */
+    private static final Duration LAG_OF_A_QUEUE = Duration.ofMillis(10);
+
+    private static final double OVERDUE_SHARE_WHEN_BEHIND = 0.1;
+    private static final Duration REVIEW_INTERVAL = Duration.ofMillis(50);
+
+    /** Every call has ended by then. */
+    private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
 
     private final int cores;
     private final Supplier<Duration> schedulingDelay;
     private final LongSupplier nanoTime;
-    private final Executor nextTick;
-    private final QueueDelayForecast ofAllFunctions;
-    private final NodeCongestion congestion;
-    private final SequencedMap<AdmissionFlow, FlowLimiter> byRecentUse = new LinkedHashMap<>();
-    private final Set<FlowLimiter> limited = new LinkedHashSet<>();
-    private FlowLimiter.Rivals rivals = FlowLimiter.Rivals.NONE;
+    private final NodePace pace;
+    private final UnfinishedWork unfinished = new UnfinishedWork();
+    private final RecentShare slow;
+    private final RecentShare refused;
+    private long reviewedAt;
+    private boolean isLagging;
+    private boolean areCallsSlow;
+    private volatile boolean areCoresBehind;
 
     /** @param schedulingDelay how long messages wait for a thread, here or at the peers that this node calls */
     public AdmissionController(int cores, Supplier<Duration> schedulingDelay, LongSupplier nanoTime) {
-        this(
-                cores,
-                schedulingDelay,
-                nanoTime,
-                CompletableFuture.delayedExecutor(TICK.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
-    }
-
-    /** @param nextTick runs a task after {@link #TICK} */
-    public AdmissionController(
-            int cores, Supplier<Duration> schedulingDelay, LongSupplier nanoTime, Executor nextTick) {
         this.cores = cores;
         this.schedulingDelay = schedulingDelay;
         this.nanoTime = nanoTime;
-        this.nextTick = nextTick;
-        ofAllFunctions = new QueueDelayForecast(nanoTime.getAsLong());
-        congestion = new NodeCongestion(nanoTime.getAsLong());
+        reviewedAt = nanoTime.getAsLong();
+        pace = new NodePace(cores, reviewedAt);
+        slow = new RecentShare(reviewedAt);
+        refused = new RecentShare(reviewedAt);
     }
 
     /**
-     * Whether the request may go ahead. The verdict comes at once, or within a second.
+     * Whether the request may go ahead. If so it is unfinished until it is {@linkplain #release released}.
      *
      * @param cpu about what it will cost the cluster
      */
-    public synchronized CompletableFuture<Boolean> admit(AdmissionFlow flow, Duration cpu) {
-        FlowLimiter limiter = advanced(limiterOf(flow));
-        limiter.asked(costOf(cpu));
-        return watch(limiter, limiter.join(costOf(cpu)));
+    public synchronized boolean admit(AdmissionFlow flow, Duration cpu, Object request) {
+        long now = review();
+        FlowAccount account = unfinished.accountOf(flow, now);
+        account.noteSent(secondsOf(cpu), now);
+        boolean fits = fits(account, secondsOf(cpu), now);
+        if (flow.isOfCallers()) {
+            refused.add(!fits, secondsOf(cpu), now);
+        }
+        if (fits) {
+            add(account, cpu, request, FORGOTTEN_AFTER, now);
+        }
+        return fits;
     }
 
-    /** The same for an invocation, which counts in its flow's backlog until it is refused or {@linkplain #release released}. */
-    public synchronized CompletableFuture<Boolean> admit(AdmissionFlow flow, Duration cpu, Object call) {
-        FlowLimiter limiter = advanced(limiterOf(flow));
-        limiter.asked(costOf(cpu));
-        congestion.sample(nanoTime.getAsLong(), schedulingDelay.get());
-        if (isFullWhileOverwhelmed() || !limiter.tryAddToBacklog(call, cpu, congestion)) {
-            return watch(limiter, CompletableFuture.completedFuture(false));
+    /** Like {@link #admit}, for work whose ending this node will not hear of. It counts as unfinished for so long. */
+    public synchronized boolean admitFor(AdmissionFlow flow, Duration cpu, Duration time) {
+        long now = review();
+        FlowAccount account = unfinished.accountOf(flow, now);
+        boolean fits = fits(account, secondsOf(cpu), now);
+        if (fits) {
+            add(account, cpu, new Object(), time, now);
         }
-        return watch(limiter, limiter.join(costOf(cpu))).whenComplete((isAdmitted, _) -> {
-            if (!isAdmitted) {
-                limiter.backlog().remove(call, false);
+        return fits;
+    }
+
+    /** Counts a request that must not be refused, until it is {@linkplain #release released}. */
+    public synchronized void count(AdmissionFlow flow, Duration cpu, Object request) {
+        long now = review();
+        add(unfinished.accountOf(flow, now), cpu, request, FORGOTTEN_AFTER, now);
+    }
+
+    /**
+     * It may be repeated.
+     *
+     * @param hasEnded false if it says nothing of the pace, such as a call that was refused later on, or that joined another
+     */
+    public synchronized void release(Object request, boolean hasEnded) {
+        long now = review();
+        unfinished.remove(request).filter(_ -> hasEnded).ifPresent(ended -> {
+            boolean isSlow = ended.waitBy(now) > SLOW_AFTER;
+            pace.noteEnded(ended.work, now);
+            ended.account.slow.add(isSlow, ended.work, now);
+            if (ended.account.flow.isOfCallers()) {
+                slow.add(isSlow, ended.work, now);
             }
         });
     }
 
-    private boolean isFullWhileOverwhelmed() {
-        return congestion.isOverwhelmed()
-                && byRecentUse.values().stream()
-                                .mapToInt(limiter -> limiter.backlog().sizeAt(nanoTime.getAsLong()))
-                                .sum()
-                        >= MOST_CALLS_WHILE_OVERWHELMED;
+    /** Notes how long a function would now wait for one of this node's cores. */
+    public void noteWaitForCore(Duration wait) {
+        areCoresBehind = secondsOf(wait) > SLOW_AFTER;
     }
 
-    /** @param hasEnded false for a send that has left nothing running */
-    public synchronized void release(AdmissionFlow flow, Object call, boolean hasEnded) {
-        advanced(limiterOf(flow)).backlog().remove(call, hasEnded);
+    public synchronized int unfinishedOf(AdmissionFlow flow) {
+        return unfinished.accountOf(flow, review()).unfinished();
     }
 
-    public synchronized int backlogOf(AdmissionFlow flow) {
-        return limiterOf(flow).backlog().size();
-    }
-
-    /** For a node that has just started. Each flow then has a few calls under way, and more only as those end quickly. */
+    /** For a node that has just started, whose code is not compiled yet. It takes a few calls, and more as those end in time. */
     public synchronized void beginSlowStart() {
-        congestion.startedAt(nanoTime.getAsLong());
-    }
-
-    private CompletableFuture<Boolean> watch(FlowLimiter limiter, CompletableFuture<Boolean> verdict) {
-        if (limiter.isLimited() && limited.add(limiter) && limited.size() == 1) {
-            nextTick.execute(this::tick);
-        }
-        return verdict;
-    }
-
-    /** Like {@link #admit}, for a caller that will ask again rather than wait. */
-    public synchronized boolean tryAdmit(AdmissionFlow flow, Duration cpu) {
-        return advanced(limiterOf(flow)).tryAdmit(costOf(cpu));
-    }
-
-    /** Notes that some of a flow's work, which will take {@code cpu}, has joined a queue for a core, a disk or a link. */
-    public synchronized void observe(AdmissionFlow flow, Duration delay, boolean isShort, Duration cpu) {
-        advanced(limiterOf(flow)).queued(delay, isShort, costOf(cpu));
-    }
-
-    /** Notes how long one of a flow's functions would wait to start on this node. */
-    public synchronized void observeStart(AdmissionFlow flow, Duration delay) {
-        advanced(limiterOf(flow)).arrived(delay);
-    }
-
-    /** Notes how long one of a flow's commits took. */
-    public synchronized void observeCommit(AdmissionFlow flow, Duration latency) {
-        advanced(limiterOf(flow)).committed(latency);
+        var _ = review();
+        pace.loseTrust(Double.POSITIVE_INFINITY);
     }
 
     public Duration schedulingDelay() {
         return schedulingDelay.get();
     }
 
-    /** Exactly one tick is pending while {@link #limited} has a member, because only a tick removes any. */
-    private synchronized void tick() {
-        limited.removeIf(limiter -> !advanced(limiter).isLimited());
-        rivals = new FlowLimiter.Rivals(
-                limited.size(),
-                (int) limited.stream().filter(FlowLimiter::isShedding).count(),
-                limited.stream().mapToDouble(FlowLimiter::demand).max().orElse(0));
-        if (!limited.isEmpty()) {
-            nextTick.execute(this::tick);
+    private boolean fits(FlowAccount own, double work, long now) {
+        Kind kind = own.flow.kind();
+        double demand = own.demand(now);
+        // A surge on one object is known for a flood before any of it has been refused.
+        double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
+        double flood = Math.min(1, Math.max(refused.at(now) / REFUSED_IN_A_FLOOD, surge));
+        double horizon = kind != Kind.BACKGROUND
+                ? horizonAt(flood)
+                : hasCallers() ? HORIZON_OF_BACKGROUND_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
+        double bound = horizon * pace.at(now);
+        double most = MOST_OF_THE_HORIZON * horizon;
+        double ownWork = own.work(most, isQueueing(own) || own.slow.at(now) > SLOW_SHARE_OF_A_QUEUE);
+        if (kind == Kind.ACCEPTED) {
+            return ownWork < Math.max(bound, horizon * cores);
         }
-    }
-
-    private FlowLimiter advanced(FlowLimiter limiter) {
-        limiter.advance(nanoTime.getAsLong(), (double) schedulingDelay.get().toNanos(), rivals);
-        return limiter;
-    }
-
-    private FlowLimiter limiterOf(AdmissionFlow flow) {
-        FlowLimiter known = byRecentUse.get(flow);
-        FlowLimiter limiter =
-                known != null ? known : new FlowLimiter(flow, ofAllFunctions, cores, nanoTime.getAsLong());
-        byRecentUse.putLast(flow, limiter);
-        if (byRecentUse.size() > MAX_FLOWS) {
-            byRecentUse.pollFirstEntry();
+        double counted = ownWork;
+        for (FlowAccount other : unfinished.flows()) {
+            if (other != own && (kind == Kind.BACKGROUND || standsInTheWay(other, demand, now))) {
+                counted += other.work(most, isQueueing(other));
+            }
         }
-        return limiter;
+        if (kind == Kind.BACKGROUND) {
+            return counted < bound || ownWork == 0;
+        }
+        double weight = Math.min(work, most);
+        // A small share is left for the flow that sends most, unless that is a hot object, of which there may be
+        // hundreds.
+        return counted < bound + DEVIATIONS * (1 - 0.75 * flood) * Math.sqrt(bound * weight)
+                || (kind != Kind.HOT_OBJECT
+                        && ownWork + weight < bound / (2 * unfinished.flows().size()));
     }
 
-    private double costOf(Duration cpu) {
-        return (double) cpu.toNanos() / cores;
+    private static boolean standsInTheWay(FlowAccount other, double ofDemand, long now) {
+        return other.flow.kind() != Kind.BACKGROUND && other.demand(now) <= FAR_MORE * ofDemand;
+    }
+
+    private boolean hasCallers() {
+        return unfinished.flows().stream().anyMatch(account -> account.flow.isOfCallers());
+    }
+
+    private boolean isQueueing(FlowAccount account) {
+        return isLagging || (account.flow.kind() != Kind.STORAGE && (areCallsSlow || areCoresBehind));
+    }
+
+    private static double horizonAt(double flood) {
+        return HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - HORIZON_OF_A_FLOOD);
+    }
+
+    /** Finds the requests that have become overdue, and judges the pace by them. Returns the time. */
+    private long review() {
+        long now = nanoTime.getAsLong();
+        if (now - reviewedAt < REVIEW_INTERVAL.toNanos()) {
+            return now;
+        }
+        isLagging = schedulingDelay.get().compareTo(LAG_OF_A_QUEUE) >= 0;
+        areCallsSlow = slow.at(now) > SLOW_SHARE_OF_A_QUEUE;
+        double flood = Math.min(1, refused.at(now) / REFUSED_IN_A_FLOOD);
+        unfinished.age(horizonAt(flood), now);
+        double all = 0;
+        double queued = 0;
+        for (FlowAccount account : unfinished.flows()) {
+            if (account.flow.kind() != Kind.BACKGROUND) {
+                all += account.inTime.work + account.overdue.work;
+                queued += isQueueing(account) ? account.overdue.work : 0;
+            }
+        }
+        double elapsed = (double) (now - reviewedAt) / 1e9;
+        // Slow disks make every call slow at any load, so slowness alone says nothing until the bound has been reached.
+        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && (isLagging || flood > OVERDUE_SHARE_WHEN_BEHIND)) {
+            pace.loseTrust(Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
+        } else {
+            pace.regainTrust(elapsed * (1 - flood));
+        }
+        reviewedAt = now;
+        return now;
+    }
+
+    private void add(FlowAccount account, Duration cpu, Object request, Duration life, long now) {
+        unfinished.add(request, new UnfinishedWork.Request(account, secondsOf(cpu), now, now + life.toNanos()));
+    }
+
+    private static double secondsOf(Duration time) {
+        return (double) time.toNanos() / 1e9;
     }
 }

@@ -1,21 +1,31 @@
 package dev.driftwood.base.load;
 
-/**
- * The requests that share one allowance at the {@link AdmissionController}.
- *
- * @param runsFunctions whether its requests join the queues that functions wait in. Under overload, those are refused at
- *     once. Any other request waits its full time first, since its client would only ask again. Each has a connection
- *     of its own, which bounds their number
- */
-public record AdmissionFlow(String name, Priority priority, boolean runsFunctions) {
-    public static final AdmissionFlow OBJECT_READS = new AdmissionFlow("object reads", Priority.NEW, false);
-    public static final AdmissionFlow OBJECT_WRITES = new AdmissionFlow("object writes", Priority.NEW, false);
-    public static final AdmissionFlow OUTCOME_QUERIES = new AdmissionFlow("outcome queries", Priority.ACCEPTED, false);
-    public static final AdmissionFlow RETRIES = new AdmissionFlow("retries", Priority.ACCEPTED, true);
-    public static final AdmissionFlow BACKGROUND = new AdmissionFlow("background", Priority.BACKGROUND, true);
+/** The requests that the {@link AdmissionController} refuses together. */
+public record AdmissionFlow(String name, Kind kind) {
+    public enum Kind {
+        /** The calls of one function that are for no hot object. */
+        FUNCTION,
 
-    /** New invocations of one function, or for one hot object. */
-    public static AdmissionFlow ofInvocations(String name) {
-        return new AdmissionFlow(name, Priority.NEW, true);
+        /** The calls for one hot object, whichever function reads it. */
+        HOT_OBJECT,
+
+        /** Requests that run no function. They may take long for their client's own reasons, such as a slow upload. */
+        STORAGE,
+
+        /** An answer is owed for it, so no other flow stands in its way. */
+        ACCEPTED,
+
+        /** Nobody waits for it, so it stands in no other flow's way. */
+        BACKGROUND
+    }
+
+    public static final AdmissionFlow OBJECT_READS = new AdmissionFlow("object reads", Kind.STORAGE);
+    public static final AdmissionFlow OBJECT_WRITES = new AdmissionFlow("object writes", Kind.STORAGE);
+    public static final AdmissionFlow OUTCOME_QUERIES = new AdmissionFlow("outcome queries", Kind.ACCEPTED);
+    public static final AdmissionFlow RETRIES = new AdmissionFlow("retries", Kind.ACCEPTED);
+    public static final AdmissionFlow BACKGROUND = new AdmissionFlow("background", Kind.BACKGROUND);
+
+    boolean isOfCallers() {
+        return kind == Kind.FUNCTION || kind == Kind.HOT_OBJECT;
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Admission control: how fast a node lets work in, and whose work it refuses. It knows which flow a request belongs to,
- * what it costs and how long such requests queue. It must not know what a request does.
+ * Admission control: how much work a node lets in, and whose work it refuses. It knows which flow a request belongs to,
+ * its weight and when it ends. It must not know what a request does.
  */
 package dev.driftwood.base.load;

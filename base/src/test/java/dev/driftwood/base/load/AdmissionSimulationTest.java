@@ -1,14 +1,13 @@
 package dev.driftwood.base.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.driftwood.base.load.AdmissionFlow.Kind;
 import dev.driftwood.base.load.QueueingModel.Call;
 import dev.driftwood.base.load.QueueingModel.Source;
 import java.time.Duration;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,146 +16,168 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller on every node of a cluster at once, against floods, surges and slow nodes. */
 class AdmissionSimulationTest {
-    private static final Duration THUMBNAIL = Duration.ofMillis(40);
-    private static final AdmissionFlow THUMBNAILS = AdmissionFlow.ofInvocations("thumbnail");
-    private static final AdmissionFlow VIRAL = AdmissionFlow.ofInvocations("photos/viral");
+    private static final int SMALL = 5;
+    private static final int THUMBNAIL = 100;
+    private static final int TRANSCODE = 3000;
     private static final int SECONDS = 20;
 
-    @ParameterizedTest
-    @CsvSource({"12, 1.1", "12, 2", "12, 10", "12, 50", "3, 10", "100, 10"})
-    void aFloodSettlesWithTheCoresFullAndTheQueuesShort(int nodes, double timesCapacity) {
-        var cluster = new QueueingModel(nodes, 1);
-        double capacity = cluster.capacityFor(THUMBNAIL);
-        cluster.run(SECONDS, new Source(THUMBNAILS, THUMBNAIL, false, _ -> timesCapacity * capacity));
+    private final QueueingModel cluster = new QueueingModel(12, 1);
 
-        assertThat(perSecond(cluster, Call::isOnTime, 0, SECONDS)).isGreaterThan(0.85 * capacity);
-        assertThat(perSecond(cluster, Call::isOnTime, SECONDS / 2, SECONDS)).isGreaterThan(0.95 * capacity);
-        assertSteady(cluster, THUMBNAILS, SECONDS / 2, 0.3);
+    @ParameterizedTest
+    @CsvSource({"5, 1.3", "5, 2", "5, 10", "100, 1.3", "100, 2", "100, 10", "100, 50", "3000, 1.3", "3000, 10"})
+    void inAFloodNineTenthsOfTheCapacityAreOnTime(int millis, double timesCapacity) {
+        int seconds = millis == TRANSCODE ? 10 * SECONDS : SECONDS;
+        Source flood = source("flood", Kind.FUNCTION, millis, _ -> timesCapacity);
+        cluster.run(seconds, flood);
+
+        assertThat(servedOnTime(0, seconds, flood)).isGreaterThan(0.9);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void nothingIsRefusedNearTheCapacity(int seed) {
-        var cluster = new QueueingModel(12, seed);
-        cluster.run(60, new Source(THUMBNAILS, THUMBNAIL, false, _ -> 0.95 * cluster.capacityFor(THUMBNAIL)));
+    @CsvSource({"5, 0.33", "5, 3", "100, 0.5", "100, 2"})
+    void aFloodIsServedAtTheTrueCapacityThoughEveryWeightIsWrong(int millis, double speed) {
+        Source flood = source("flood", Kind.FUNCTION, millis, _ -> 3 * speed);
+        cluster.changeSpeed(speed, 0);
+        cluster.run(SECONDS, flood);
 
-        assertThat(cluster.calls(call -> !call.isOnTime(), 0, 60)).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"12, true, 0.45", "12, false, 0.35", "100, true, 0.8"})
-    void aSurgeCostsOtherFlowsNothingEvenInItsFirstSecond(int nodes, boolean hasFewHolders, double settlesBelow) {
-        var cluster = new QueueingModel(nodes, 2);
-        double usual = 0.3 * cluster.capacityFor(THUMBNAIL);
-        cluster.run(
-                SECONDS,
-                new Source(THUMBNAILS, THUMBNAIL, false, _ -> usual),
-                new Source(VIRAL, THUMBNAIL, hasFewHolders, second -> second < 5 ? 0 : 6000));
-
-        assertThat(cluster.calls(call -> call.flow().equals(THUMBNAILS) && !call.isOnTime(), 0, SECONDS))
-                .isEmpty();
-        assertSteady(cluster, VIRAL, 10, settlesBelow);
+        assertThat(servedOnTime(5, SECONDS, flood)).isGreaterThan(0.9 * speed);
     }
 
     @Test
-    void theQueuesAreNoLongerForThirtyFlowsThanForOne() {
-        var cluster = new QueueingModel(12, 7);
-        Source[] sources = IntStream.range(0, 30)
-                .mapToObj(n -> new Source(AdmissionFlow.ofInvocations("function " + n), THUMBNAIL, false, _ -> 200))
+    void aFloodOnHundredsOfHotObjectsIsServedAtCapacityToo() {
+        Source[] floods = IntStream.rangeClosed(1, 200)
+                .mapToObj(n -> source("object " + n, Kind.HOT_OBJECT, SMALL, _ -> 1.0 / n))
                 .toArray(Source[]::new);
-        cluster.run(SECONDS, sources);
+        cluster.run(SECONDS, floods);
 
-        assertThat(meanQueueing(cluster.calls(Call::isAdmitted, 5, SECONDS))).isBetween(0.15, 0.35);
-        assertThat(perSecond(cluster, Call::isOnTime, 5, SECONDS)).isGreaterThan(0.95 * cluster.capacityFor(THUMBNAIL));
+        assertThat(servedOnTime(0, SECONDS, floods)).isGreaterThan(0.9);
     }
 
     @Test
-    void flowsThatAllWantMoreGetEqualCpuWhateverTheirCallsCostOrHowOftenTheyAsk() {
-        var cluster = new QueueingModel(12, 3);
-        var previews = AdmissionFlow.ofInvocations("preview");
-        cluster.run(
-                SECONDS,
-                new Source(THUMBNAILS, THUMBNAIL.dividedBy(4), false, _ -> 12_000),
-                new Source(previews, THUMBNAIL, false, _ -> 600));
+    void aFloodOfSmallCallsThumbnailsAndTranscodesIsServedAtCapacityAndShutsNoneOut() {
+        Source[] floods = IntStream.of(SMALL, THUMBNAIL, TRANSCODE)
+                .mapToObj(millis -> source("function " + millis, Kind.FUNCTION, millis, _ -> 1))
+                .toArray(Source[]::new);
+        cluster.run(3 * SECONDS, floods);
 
-        assertThat(4 * perSecond(cluster, admitted(previews), 5, SECONDS))
-                .isCloseTo(perSecond(cluster, admitted(THUMBNAILS), 5, SECONDS), withinPercentage(30));
-    }
-
-    @Test
-    void underOverloadDearCallsYieldSoThatMoreClientsAreServed() {
-        var cluster = new QueueingModel(12, 3);
-        var transcodes = AdmissionFlow.ofInvocations("transcode");
-        cluster.run(
-                SECONDS,
-                new Source(THUMBNAILS, THUMBNAIL, false, _ -> 6000),
-                new Source(transcodes, THUMBNAIL.multipliedBy(3), false, _ -> 600));
-
-        assertThat(9 * perSecond(cluster, admitted(transcodes), 5, SECONDS))
-                .isCloseTo(perSecond(cluster, admitted(THUMBNAILS), 5, SECONDS), withinPercentage(30));
-    }
-
-    @Test
-    void acceptedWorkOutweighsNewWorkAndBackgroundWorkYieldsButNoneIsShutOut() {
-        var cluster = new QueueingModel(12, 4);
-        cluster.run(
-                SECONDS,
-                new Source(AdmissionFlow.RETRIES, THUMBNAIL, false, _ -> 2000),
-                new Source(THUMBNAILS, THUMBNAIL, false, _ -> 2000),
-                new Source(AdmissionFlow.BACKGROUND, THUMBNAIL, false, _ -> 2000));
-
-        double fresh = perSecond(cluster, admitted(THUMBNAILS), 5, SECONDS);
-        assertThat(perSecond(cluster, admitted(AdmissionFlow.RETRIES), 5, SECONDS))
-                .isBetween(3 * fresh, 12 * fresh);
-        assertThat(perSecond(cluster, admitted(AdmissionFlow.BACKGROUND), 5, SECONDS))
-                .isBetween(Math.max(1, fresh / 128), fresh / 32);
+        double served = 0;
+        for (Source flood : floods) {
+            assertThat(admitted(0, 3 * SECONDS, flood)).isGreaterThan(0.05);
+            served += admitted(0, 3 * SECONDS, flood);
+        }
+        assertThat(served).isBetween(0.95, 1.1);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 12})
-    void whenNodesSlowDownTenfoldAdmissionFollowsAndReturnsAtOnceAfterwards(int slowNodes) {
-        var cluster = new QueueingModel(12, 5);
-        double offered = 0.8 * cluster.capacityFor(THUMBNAIL);
-        cluster.slowDown(slowNodes, 0.1, 2);
-        cluster.slowDown(slowNodes, 1, SECONDS);
-        cluster.run(SECONDS + 10, new Source(THUMBNAILS, THUMBNAIL, false, _ -> offered));
+    @CsvSource({"5, 0.95", "100, 0.9", "3000, 0.6"})
+    void anIdleClusterTakesASuddenLoadWithinItsCapacity(int millis, double share) {
+        Source load = source("load", Kind.FUNCTION, millis, _ -> share);
+        cluster.run(3 * SECONDS, load);
 
-        double canDo = Math.min(offered, (12 - 0.9 * slowNodes) / 12 * cluster.capacityFor(THUMBNAIL));
-        assertThat(perSecond(cluster, Call::isAdmitted, 10, SECONDS)).isCloseTo(canDo, withinPercentage(10));
-        assertThat(cluster.calls(call -> call.queueing() > 3, 0, SECONDS)).isEmpty();
-        assertThat(cluster.calls(call -> !call.isOnTime(), SECONDS + 3, SECONDS + 10))
-                .isEmpty();
+        assertThat(shareOnTime(0, 3 * SECONDS, load)).isGreaterThan(0.99);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, THUMBNAIL})
+    void burstsThatAreBelowCapacityInEachSecondAreServedInFull(int millis) {
+        Source bursts = source("bursts", Kind.FUNCTION, millis, second -> second % 1 < 0.1 ? 5 : 0);
+        cluster.run(SECONDS, bursts);
+
+        assertThat(shareOnTime(0, SECONDS, bursts)).isGreaterThan(0.99);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5, 0.3, HOT_OBJECT, 5, 10",
+        "5, 0.7, HOT_OBJECT, 5, 1",
+        "5, 0.3, FUNCTION, 100, 10",
+        "5, 0.3, FUNCTION, 3000, 10",
+        "100, 0.3, HOT_OBJECT, 100, 10",
+        "100, 0.3, HOT_OBJECT, 5, 10",
+    })
+    void aSurgeLeavesOtherCallsOnTimeFromItsFirstSecond(
+            int millis, double share, Kind kind, int surgeMillis, double timesCapacity) {
+        Source usual = source("usual", Kind.FUNCTION, millis, _ -> share);
+        Source surge = source("surge", kind, surgeMillis, second -> second < 5 ? 0 : timesCapacity);
+        cluster.run(SECONDS, usual, surge);
+
+        assertThat(shareOnTime(5, 6, usual)).isGreaterThan(0.99);
+        assertThat(shareOnTime(5, SECONDS, usual)).isGreaterThan(0.99);
+        assertThat(admitted(5, SECONDS, surge)).isGreaterThan(0.85 * (1 - share));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, THUMBNAIL})
+    void allIsOnTimeASecondAfterAFlood(int millis) {
+        Source load = source("load", Kind.FUNCTION, millis, second -> second < 10 ? 10 : 0.6);
+        cluster.run(SECONDS, load);
+
+        assertThat(shareOnTime(11, SECONDS, load)).isGreaterThan(0.99);
     }
 
     @Test
-    void aCrowdedHostStillAdmitsSomeWork() {
-        var cluster = new QueueingModel(3, 6);
-        cluster.delayThreads(Duration.ofMillis(400));
-        cluster.run(
-                SECONDS, new Source(AdmissionFlow.OBJECT_READS, AdmissionController.LOOK_UP_COST, false, _ -> 5000));
+    void whenNodesSlowDownTenfoldAdmissionFollowsAndReturnsAfterwards() {
+        Source load = source("load", Kind.FUNCTION, SMALL, _ -> 0.8);
+        cluster.changeSpeed(0.1, 2);
+        cluster.changeSpeed(1, SECONDS);
+        cluster.run(SECONDS + 10, load);
 
-        assertThat(perSecond(cluster, Call::isAdmitted, 5, SECONDS - 1)).isBetween(50.0, 200.0);
+        assertThat(servedOnTime(14, SECONDS, load)).isGreaterThan(0.09);
+        assertThat(cluster.calls(call -> call.took() > 10, 0, SECONDS)).isEmpty();
+        assertThat(shareOnTime(SECONDS + 2, SECONDS + 10, load)).isGreaterThan(0.99);
     }
 
-    /** The mean delay of each half second stays in a narrow band, so the queues neither run dry nor swing. */
-    private static void assertSteady(QueueingModel cluster, AdmissionFlow flow, int fromSecond, double belowSeconds) {
-        DoubleSummaryStatistics delays = IntStream.range(2 * fromSecond, 2 * SECONDS - 2)
-                .mapToObj(half -> cluster.calls(admitted(flow), half / 2.0, (half + 1) / 2.0))
-                .mapToDouble(AdmissionSimulationTest::meanQueueing)
-                .summaryStatistics();
-        assertThat(delays.getMax()).isLessThan(belowSeconds);
-        assertThat(delays.getMin()).isGreaterThan(0.6 * delays.getMax());
+    @ParameterizedTest
+    @CsvSource({"0.3, 0.8, 20", "1, 0.5, 10"})
+    void callsThatOnlyWaitForAShardGetNoOthersRefused(double stalled, double share, int seconds) {
+        Source load = source("load", Kind.FUNCTION, SMALL, _ -> share);
+        cluster.stall(stalled);
+        cluster.run(seconds, load);
+
+        assertThat(cluster.calls(call -> !call.isAdmitted(), 0, seconds).size()).isZero();
     }
 
-    private static double meanQueueing(List<Call> calls) {
-        return calls.stream().mapToDouble(Call::queueing).average().orElse(0);
+    @ParameterizedTest
+    @CsvSource({"5, 0.05", "100, 0.05", "3000, 0.05", "5, 0.5", "100, 0.5"})
+    void backgroundWorkTakesWhatIsIdleAndGetsNoCallRefused(int millis, double callersShare) {
+        Source callers = source("callers", Kind.FUNCTION, SMALL, _ -> callersShare);
+        var job = new Source(
+                AdmissionFlow.BACKGROUND,
+                Duration.ofMillis(millis),
+                _ -> Math.max(500, 2 * cluster.capacityFor(Duration.ofMillis(millis))));
+        cluster.run(2 * SECONDS, callers, job);
+
+        assertThat(shareOnTime(0, 2 * SECONDS, callers)).isEqualTo(1);
+        assertThat(admitted(0, 2 * SECONDS, job)).isGreaterThan(0.9 * (1 - callersShare));
     }
 
-    private static Predicate<Call> admitted(AdmissionFlow flow) {
-        return call -> call.isAdmitted() && call.flow().equals(flow);
+    private Source source(String name, Kind kind, int millis, DoubleUnaryOperator shareOfCapacityAt) {
+        Duration cpu = Duration.ofMillis(millis);
+        return new Source(
+                new AdmissionFlow(name, kind),
+                cpu,
+                second -> shareOfCapacityAt.applyAsDouble(second) * cluster.capacityFor(cpu));
     }
 
-    private static double perSecond(QueueingModel cluster, Predicate<Call> filter, int fromSecond, int toSecond) {
-        return (double) cluster.calls(filter, fromSecond, toSecond).size() / (toSecond - fromSecond);
+    /** As a share of the capacity. */
+    private double servedOnTime(int fromSecond, int toSecond, Source... sources) {
+        List<Source> wanted = List.of(sources);
+        return cluster.calls(call -> call.isOnTime() && wanted.contains(call.source()), fromSecond, toSecond)
+                        .size()
+                / cluster.capacityFor(sources[0].cpu())
+                / (toSecond - fromSecond);
+    }
+
+    /** As a share of the capacity. */
+    private double admitted(int fromSecond, int toSecond, Source source) {
+        return cluster.calls(call -> call.isAdmitted() && call.source().equals(source), fromSecond, toSecond)
+                        .size()
+                / cluster.capacityFor(source.cpu())
+                / (toSecond - fromSecond);
+    }
+
+    private double shareOnTime(int fromSecond, int toSecond, Source source) {
+        List<Call> sent = cluster.calls(call -> call.source().equals(source), fromSecond, toSecond);
+        return (double) sent.stream().filter(Call::isOnTime).count() / sent.size();
     }
 }

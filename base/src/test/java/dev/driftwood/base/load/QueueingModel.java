@@ -12,35 +12,34 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * A cluster as queues on simulated time, with a real {@link AdmissionController} on each node. A call that is admitted
- * waits for threads, learns of the queues at its three holders only then, and joins the shortest.
+ * A cluster as queues on simulated time, with a real {@link AdmissionController} on each node. A call that is admitted joins the
+ * shortest queue of three nodes, where short calls pass long ones, and get half of the cores beside them.
  */
 final class QueueingModel {
     static final int CORES = 2;
 
     private static final int HOLDERS = 3;
-    private static final Duration LOOK_UP = Duration.ofMillis(10);
+    private static final double SECONDS_TO_COMMIT = 0.03;
+    private static final Duration SHORT = Duration.ofMillis(20);
 
-    /** Calls of one flow. A hot flow's calls all have the same holders. */
-    record Source(AdmissionFlow flow, Duration cpu, boolean isHot, DoubleUnaryOperator perSecondAt) {}
+    record Source(AdmissionFlow flow, Duration cpu, DoubleUnaryOperator perSecondAt) {}
 
-    /** Times are in seconds. A refused call has no delay. */
-    record Call(AdmissionFlow flow, double sentAt, boolean isAdmitted, double queueing, double answeredAt) {
+    /** Times are in seconds. */
+    record Call(Source source, double sentAt, boolean isAdmitted, double took) {
         boolean isOnTime() {
-            return isAdmitted && answeredAt - sentAt < 1;
+            return isAdmitted && took < Math.max(1, 3e-9 * (double) source.cpu().toNanos());
         }
     }
 
     private record Event(long at, Runnable action) {}
 
     private final class Node {
-        final AdmissionController admission = new AdmissionController(
-                CORES, () -> schedulingDelay, () -> now, tick -> after(AdmissionController.TICK.toNanos(), tick));
-        double speed = 1;
+        final AdmissionController admission = new AdmissionController(CORES, () -> Duration.ZERO, () -> now);
+        long freeOfShortCallsAt;
         long freeAt;
 
-        long backlog() {
-            return Math.max(0, freeAt - now);
+        long backlog(boolean isShort) {
+            return Math.max(0, (isShort ? freeOfShortCallsAt : freeAt) - now);
         }
     }
 
@@ -48,7 +47,8 @@ final class QueueingModel {
     private final List<Node> nodes;
     private final List<Call> calls = new ArrayList<>();
     private final SplittableRandom random;
-    private Duration schedulingDelay = Duration.ZERO;
+    private double speed = 1;
+    private double stalledShare;
     private long now;
 
     QueueingModel(int nodeCount, long seed) {
@@ -61,12 +61,14 @@ final class QueueingModel {
         return nodes.size() * CORES * 1e9 / (double) cpu.toNanos();
     }
 
-    void slowDown(int nodeCount, double speed, double atSecond) {
-        after(nanos(atSecond), () -> nodes.subList(0, nodeCount).forEach(node -> node.speed = speed));
+    /** Admission is not told, and goes on weighing calls as before. */
+    void changeSpeed(double to, double atSecond) {
+        after(nanos(atSecond), () -> speed = to);
     }
 
-    void delayThreads(Duration delay) {
-        schedulingDelay = delay;
+    /** So many of the calls wait for ten seconds, and use no core meanwhile. */
+    void stall(double share) {
+        stalledShare = share;
     }
 
     void run(int seconds, Source... sources) {
@@ -99,29 +101,34 @@ final class QueueingModel {
     }
 
     private void send(Source source) {
-        Node gateway = nodes.get(random.nextInt(nodes.size()));
+        Node node = nodes.get(random.nextInt(nodes.size()));
+        AdmissionController gateway = node.admission;
+        gateway.noteWaitForCore(Duration.ofNanos(node.backlog(false)));
         double sentAt = (double) now / 1e9;
-        var _ = gateway.admission.admit(source.flow(), source.cpu()).thenAccept(isAdmitted -> {
-            if (isAdmitted) {
-                after(LOOK_UP.plus(schedulingDelay).toNanos(), () -> place(source, gateway, sentAt));
-            } else {
-                calls.add(new Call(source.flow(), sentAt, false, 0, (double) now / 1e9));
-            }
-        });
+        var call = new Object();
+        if (gateway.admit(source.flow(), source.cpu(), call)) {
+            double took = SECONDS_TO_COMMIT + compute(source.cpu()) + (random.nextDouble() < stalledShare ? 10 : 0);
+            calls.add(new Call(source, sentAt, true, took));
+            after(nanos(took), () -> gateway.release(call, true));
+        } else {
+            calls.add(new Call(source, sentAt, false, 0));
+        }
     }
 
-    private void place(Source source, Node gateway, double sentAt) {
-        IntStream holders = source.isHot()
-                ? IntStream.range(0, HOLDERS)
-                : random.ints(0, nodes.size()).distinct().limit(HOLDERS);
-        Node holder =
-                holders.mapToObj(nodes::get).min(comparingLong(Node::backlog)).orElseThrow();
-        long queueing = holder.backlog();
-        gateway.admission.observe(source.flow(), Duration.ofNanos(queueing), false, source.cpu());
-        double work = (double) source.cpu().toNanos() * random.nextDouble(0.5, 1.5) / holder.speed;
-        holder.freeAt = now + queueing + (long) (work / CORES);
-        calls.add(new Call(
-                source.flow(), sentAt, true, (double) queueing / 1e9, ((double) (now + queueing) + work) / 1e9));
+    /** Returns the seconds until it is done. */
+    private double compute(Duration cpu) {
+        boolean isShort = cpu.compareTo(SHORT) < 0;
+        int first = random.nextInt(nodes.size());
+        Node holder = IntStream.range(first, first + HOLDERS)
+                .mapToObj(n -> nodes.get(n % nodes.size()))
+                .min(comparingLong(node -> node.backlog(isShort)))
+                .orElseThrow();
+        long queueing = holder.backlog(isShort);
+        long work = (long) ((double) cpu.toNanos() * random.nextDouble(0.5, 1.5) / speed);
+        int lanes = holder.backlog(false) > queueing + SHORT.toNanos() ? 2 : 1;
+        holder.freeOfShortCallsAt = now + holder.backlog(true) + (isShort ? lanes * work / CORES : 0);
+        holder.freeAt = now + holder.backlog(false) + work / CORES;
+        return (double) (queueing + work) / 1e9;
     }
 
     private void after(long delayNanos, Runnable action) {

@@ -51,7 +51,11 @@ public record BucketEndpoints(ObjectStore store) {
                         .accepting(AcceptedInputs.NONE.withBody()),
                 Endpoint.of("find_index", "GET", one + "/index", this::findIndex)
                         .openTo(Endpoint.Audience.MONITORS),
-                Endpoint.of("scan_bucket", "GET", one + "/scan", this::scan)
+                Endpoint.of(
+                                "scan_bucket",
+                                "GET",
+                                one + "/scan",
+                                Endpoint.admitted(AdmissionFlow.OBJECT_READS, this::scan))
                         .accepting(AcceptedInputs.NONE.withParameters("prefix", "limit", "from", "part", "parts"))
                         .openTo(Endpoint.Audience.ANY_KEY));
     }
@@ -92,7 +96,6 @@ public record BucketEndpoints(ObjectStore store) {
         call.caller().requireRead(bucketOf(call) + "/" + prefix);
         int limit = number(query, "limit", 1, Listing.MAX_ENTRIES).orElse(Listing.MAX_ENTRIES);
         ScanPage.Cursor cursor = cursorIn(query);
-        call.admission().awaitTurn(AdmissionFlow.OBJECT_READS, ErrorCode.OVERLOADED);
         try (var _ = call.admission().admit(SCAN_BYTES)) {
             Deadline deadline = Api.deadline();
             if (!store.bucketExists(call.variable(), deadline)) {

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
@@ -78,6 +79,11 @@ public record Endpoint(
 
     public Endpoint withErrors(Function<RequestFailure, Response> wording) {
         return new Endpoint(operation, method, path, audience, inputs, action, wording);
+    }
+
+    /** Its requests count as unfinished work of the flow, and are refused when the node has too much. */
+    public static Action admitted(AdmissionFlow flow, Action action) {
+        return call -> call.admission().ifThereIsTime(flow, ErrorCode.OVERLOADED, () -> action.run(call));
     }
 
     /** For a reply that can take megabytes to build, which it does before it can be charged to its connection. */

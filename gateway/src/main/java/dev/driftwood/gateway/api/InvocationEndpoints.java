@@ -68,7 +68,11 @@ public final class InvocationEndpoints {
                                 .withBody())
                         .openTo(Audience.INVOKERS)
                         .withErrors(InvocationEndpoints::failed),
-                Endpoint.of("find_invocation", "GET", "/v1/invocations/{id}", this::find)
+                Endpoint.of(
+                                "find_invocation",
+                                "GET",
+                                "/v1/invocations/{id}",
+                                Endpoint.admitted(AdmissionFlow.OUTCOME_QUERIES, this::find))
                         .openTo(Audience.ANY_KEY));
     }
 
@@ -126,7 +130,6 @@ public final class InvocationEndpoints {
     }
 
     private Response find(Endpoint.Call call) throws RequestFailure {
-        call.admission().awaitTurn(AdmissionFlow.OUTCOME_QUERIES, ErrorCode.OVERLOADED);
         try {
             InvocationRecord record = invocations
                     .find(call.caller().invocationPrefix() + call.variable())

@@ -2,7 +2,6 @@ package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.load.AdmissionFlow;
-import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.store.outbox.Outboxes;
 
@@ -14,11 +13,10 @@ public final class ShardSurveys {
     private final Budget memory = new Budget("shard surveys", AT_ONCE * Outboxes.SURVEY_BYTES);
 
     Endpoint.Action inTurn(Endpoint.Action action) {
-        return call -> {
-            call.admission().awaitTurn(AdmissionFlow.OBJECT_READS, ErrorCode.OVERLOADED);
+        return Endpoint.admitted(AdmissionFlow.OBJECT_READS, call -> {
             try (var _ = new RequestAdmission(memory, call.admission().controller()).admit(Outboxes.SURVEY_BYTES)) {
                 return action.run(call);
             }
-        };
+        });
     }
 }

@@ -20,10 +20,7 @@ final class BackupRequests {
 
     /** Live calls go first. */
     static Endpoint.Action inBackground(Endpoint.Action action) {
-        return call -> {
-            call.admission().awaitTurn(AdmissionFlow.BACKGROUND, ErrorCode.OVERLOADED);
-            return action.run(call);
-        };
+        return Endpoint.admitted(AdmissionFlow.BACKGROUND, action);
     }
 
     static Bucket requireBucket(ObjectStore store, String bucket, Deadline deadline) throws RequestFailure {

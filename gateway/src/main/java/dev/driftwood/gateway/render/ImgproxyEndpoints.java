@@ -34,7 +34,6 @@ public record ImgproxyEndpoints(RenditionEndpoints renditions, ImgproxySettings 
         }
         var arguments = RenditionOptions.of(ImgproxyTranslation.of(options, url.source(), settings.watermark()));
         String disposition = disposition(options, source);
-        renditions.awaitTurn();
         requireCurrent(source, url.version());
         Response response = renditions.respond(
                 call.request(), Caller.stranger(settings.grantsFor(url.source())), "thumbnail", source, arguments);

@@ -51,8 +51,6 @@ public record PresetEndpoints(RenditionEndpoints renditions, Functions functions
     }
 
     private Response serve(Endpoint.Call call) throws IOException {
-        // The turn comes first, because looking up a name that does not exist costs a message.
-        renditions.awaitTurn();
         String[] parts = call.variable().split("/", 2);
         Preset preset = named(parts[0]);
         Request request = call.request();

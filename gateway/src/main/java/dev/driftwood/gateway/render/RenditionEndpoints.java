@@ -67,7 +67,7 @@ public record RenditionEndpoints(
                 .withAnyParameter()
                 .withHeaders(
                         "if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range", "range");
-        return Endpoint.of(operation, "GET", path, action)
+        return Endpoint.of(operation, "GET", path, Endpoint.admitted(AdmissionFlow.OBJECT_READS, action))
                 .accepting(inputs)
                 .withErrors(failure -> Json.error(failure).with("Cache-Control", "no-store"));
     }
@@ -106,16 +106,11 @@ public record RenditionEndpoints(
         call.caller().requireRead(parts[1]);
         ObjectName source = ObjectName.parse(parts[1]);
         RenditionOptions options = RenditionOptions.of(call.request().target());
-        awaitTurn();
         return respond(call.request(), call.caller(), parts[0], source, options)
                 .with(
                         "Cache-Control",
                         cacheControl(
                                 maxAge, RenditionUrl.expiryOf(call.request().target())));
-    }
-
-    void awaitTurn() throws RequestFailure {
-        bodies.awaitTurn(AdmissionFlow.OBJECT_READS, ErrorCode.OVERLOADED);
     }
 
     /** The function reads what the caller may. Whether the caller may invoke it has been settled before. */

@@ -8,6 +8,8 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.Response;
+import java.io.IOException;
 import java.time.Duration;
 
 /** Lets a request have its turn, and memory for its bodies, or refuses it before anything has been done. */
@@ -20,12 +22,20 @@ public record RequestAdmission(Budget budget, AdmissionController controller) {
         return new RequestAdmission(budget.part(name, half, half / 2), controller);
     }
 
-    public void awaitTurn(AdmissionFlow flow, ErrorCode refusal) throws RequestFailure {
+    /** Makes the answer, unless the node has too much unfinished work. */
+    public Response ifThereIsTime(AdmissionFlow flow, ErrorCode refusal, Api.Answer answer) throws IOException {
         Duration cost = flow.equals(AdmissionFlow.OBJECT_WRITES)
                 ? AdmissionController.COMMIT_COST
                 : AdmissionController.LOOK_UP_COST;
-        if (!controller.admit(flow, cost).join()) {
+        var request = new Object();
+        if (!controller.admit(flow, cost, request)) {
             throw refusal.because("The cluster is overloaded. Nothing was done: try again in a moment.");
+        }
+        try {
+            return answer.get();
+        } finally {
+            // Such requests differ a hundredfold in cost, so a stream of cheap ones must not pass for a quick node.
+            controller.release(request, false);
         }
     }
 

@@ -2,7 +2,6 @@ package dev.driftwood.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.PayloadVerifier;
@@ -61,7 +60,6 @@ record FormUploads(S3StoreAdapter storage, Authenticator authenticator) {
         InputStream file = form.file(policy.leastBytes(), policy.mostBytes(), FormUploads::isInstruction);
         Request put = request.withHead(request.target(), headersOf(fields)).withBody(-1, file);
         S3Operation.PUT_OBJECT.check(put);
-        storage.admission().awaitTurn(AdmissionFlow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
         WriteResult.Written written = storage.upload(
                 name, PayloadVerifier.unwrap(put), ObjectHeaders.toMetadata(put), Condition.ALWAYS, Api.deadline());
         Response response = redirect.isPresent()

@@ -104,7 +104,10 @@ public final class S3Api implements Api {
         }
         return new Route(
                 operation.label(),
-                () -> perform(operation, resource, request, caller),
+                () -> admission.ifThereIsTime(
+                        request.isRead() ? AdmissionFlow.OBJECT_READS : AdmissionFlow.OBJECT_WRITES,
+                        ErrorCode.SLOW_DOWN,
+                        () -> perform(operation, resource, request, caller)),
                 KeepAliveReply.suits(operation, request, () -> versions.isEnabledIn(resource.bucket())));
     }
 
@@ -177,11 +180,6 @@ public final class S3Api implements Api {
 
     private Response perform(S3Operation operation, S3Resource resource, Request request, Caller caller)
             throws IOException {
-        // A form takes its turn once its signature has been checked.
-        if (operation != S3Operation.POST_OBJECT) {
-            admission.awaitTurn(
-                    request.isRead() ? AdmissionFlow.OBJECT_READS : AdmissionFlow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
-        }
         String bucket = resource.bucket();
         return switch (operation) {
             case LIST_BUCKETS -> buckets.list(request.target(), caller);

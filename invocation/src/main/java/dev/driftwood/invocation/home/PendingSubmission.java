@@ -86,7 +86,6 @@ public final class PendingSubmission {
     private volatile boolean isRunAccountedFor;
     private volatile boolean wasLastHeldBack;
     private volatile boolean mayAwaitCommit = true;
-    private volatile Duration commitLatency = Duration.ZERO;
 
     /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
     public PendingSubmission(HomeClient homes, Request request, Supplier<Duration> age) {
@@ -266,11 +265,6 @@ public final class PendingSubmission {
         return Collections.min(List.of(wanted, InvocationDeadline.PROMISED_ANSWER.minus(age.get())));
     }
 
-    /** How long home took to give its verdict. */
-    public Duration commitLatency() {
-        return commitLatency;
-    }
-
     /** Whether this very send has been accepted, or may yet be, without having ended in the same command. */
     public boolean mayBeRunning() {
         try {
@@ -322,7 +316,6 @@ public final class PendingSubmission {
                         && ageBefore.compareTo(UNDER_WAY_AFTER) > 0)
                 .build();
         Verdict answer = homes.accept(request, first, stamp);
-        commitLatency = age.get().minus(ageBefore);
         while (answer.getIsStale()) {
             if (age.get().compareTo(RecordRetention.SHORTEST) >= 0) {
                 throw new HomeUnreachable(

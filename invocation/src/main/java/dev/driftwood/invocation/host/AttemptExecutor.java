@@ -69,19 +69,19 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         this.announce = announce;
     }
 
-    /** Returns the send as it was admitted. It may wait for its flow's turn. */
+    /** Returns the send as it was admitted. */
     public Optional<Request> admit(Request send) {
         boolean isShared = sharing.covers(send);
         Request request = admission.classify(send, isShared);
-        return admission.admit(request, isShared).join().map(_ -> request);
+        return Optional.of(request).filter(_ -> admission.admit(request, isShared));
     }
 
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }
 
-    public void observeCommit(Request request, Duration latency) {
-        admission.observeCommit(InvocationAdmission.flowOf(request), latency);
+    public void countBackground(Request request) {
+        admission.countBackground(request);
     }
 
     public void learnFrom(Entry ended) {
@@ -102,10 +102,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
 
     public boolean hasRivals(String code) {
         return attemptHeartbeats.hasRivals(code);
-    }
-
-    public boolean admitQuestion() {
-        return admission.admitQuestion();
     }
 
     /** How long messages now wait for a thread. */
@@ -198,7 +194,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     }
 
     private LocalAttempt visit(Attempt attempt, GuestMemoryLease lodger) {
-        attempt.journey().reportQueuesTo(admission.observerOf(attempt.request()));
         attempt.lodgeWith(lodger);
         return new LocalAttempt(attempt, lodger);
     }

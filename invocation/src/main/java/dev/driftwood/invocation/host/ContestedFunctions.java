@@ -67,8 +67,6 @@ public final class ContestedFunctions {
         if (late.size() > MOST_LATE_CALLS) {
             // Refusals empty a queue, and the flood that filled it may be only a moment behind.
             contestedUntil.put(code, nowNanos + PendingSubmission.LATEST_DEFERRAL.toNanos());
-            late.forEach(call -> call.journey()
-                    .reportQueue(Duration.ofNanos(nowNanos - call.journey().beganAtNanos())));
         }
     }
 

@@ -5,23 +5,21 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.invocation.placement.HotObjects;
-import dev.driftwood.invocation.placement.LegForecast;
-import dev.driftwood.invocation.placement.QueueObserver;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * Tells the {@link AdmissionController} which flow an invocation belongs to, what it is likely to cost, and what queues
- * such invocations meet. A hot object is a flow of its own, whichever function reads it, and any other invocation belongs
+ * Tells the {@link AdmissionController} which flow an invocation belongs to, what it is likely to cost, and when it
+ * ends. A hot object is a flow of its own, whichever function reads it, and any other invocation belongs
  * to the flow of its function. Thread-safe.
  */
 public final class InvocationAdmission {
@@ -38,42 +36,19 @@ public final class InvocationAdmission {
         Duration waitFor(boolean isShort);
     }
 
-    /** What the last few invocations of a function did. */
-    private record UsualCost(double writes, double cpuMicros) {
-        static final UsualCost UNKNOWN = new UsualCost(0, 0);
-        private static final int INVOCATIONS_REMEMBERED = 8;
+    /** About what the platform spends on a call, on all nodes. */
+    private static final Duration PLATFORM_CPU = Duration.ofMillis(6);
 
-        /** One call in hundreds may be a thousand times heavier, and must not get the others refused. */
-        private static final int MOST_OVER_USUAL = 16;
+    private static final int INVOCATIONS_REMEMBERED = 8;
 
-        /** A larger commit waits for a turn of its own, when its cost is known exactly. */
-        private static final int MOST_PRICED_WRITES = 4;
+    /** One call in hundreds may be a thousand times heavier, and must not get the others refused. */
+    private static final int MOST_OVER_USUAL = 16;
 
-        static UsualCost of(Entry ended) {
-            return new UsualCost(Math.min(ended.getWritesCount(), MOST_PRICED_WRITES), (double)
-                    ended.getEnding().getCpuMicros());
-        }
+    /** From the question whether background work may be sent until it is counted as sent. */
+    private static final Duration TIME_TO_SEND = Duration.ofMillis(50);
 
-        UsualCost after(UsualCost last) {
-            double heededMicros = Math.min(last.cpuMicros, MOST_OVER_USUAL * (double) total().toNanos() / 1000);
-            return new UsualCost(
-                    writes + (last.writes - writes) / INVOCATIONS_REMEMBERED,
-                    cpuMicros + (heededMicros - cpuMicros) / INVOCATIONS_REMEMBERED);
-        }
-
-        Duration ofFunction() {
-            return Duration.ofNanos((long) (cpuMicros * 1000));
-        }
-
-        /** Its acceptance and its outcome are commits too. */
-        Duration ofPlatform() {
-            return AdmissionController.COMMIT_COST.multipliedBy(2 + Math.round(writes));
-        }
-
-        Duration total() {
-            return ofPlatform().plus(ofFunction());
-        }
-    }
+    /** A retry's ending is told to its first gateway, so here it is taken to end after this long and twice its CPU time. */
+    private static final Duration TIME_TO_RETRY = Duration.ofMillis(300);
 
     private final AdmissionController controller;
 
@@ -81,7 +56,7 @@ public final class InvocationAdmission {
     private final BooleanSupplier hasMemory;
     private final HotObjects hotObjects;
     private final Meter.MeterProvider<Counter> refusals;
-    private final Cache<String, UsualCost> usualCosts = Caffeine.newBuilder()
+    private final Cache<String, Duration> usualCpus = Caffeine.newBuilder()
             .maximumSize(MAX_FUNCTIONS)
             .executor(Runnable::run)
             .build();
@@ -117,59 +92,44 @@ public final class InvocationAdmission {
     }
 
     /**
-     * The flow that it was admitted in, or nothing if it is refused. The verdict may have to wait for the flow's turn.
-     * It then counts as unfinished until {@link #learnFrom} or {@link #forget}.
+     * If it is admitted, it counts as unfinished until {@link #learnFrom} or {@link #forget}.
      *
      * @param isShared whether it will take over another invocation's computing, and so read and compute nothing
      */
-    public CompletableFuture<Optional<AdmissionFlow>> admit(Request request, boolean isShared) {
+    public boolean admit(Request request, boolean isShared) {
         if (!hasRoom()) {
-            return CompletableFuture.completedFuture(refuse(hasMemory.getAsBoolean() ? "workers" : "memory"));
+            return refuse(hasMemory.getAsBoolean() ? "workers" : "memory");
         }
-        String code = request.getCode().getHash();
-        UsualCost usual = usualCostOf(code);
-        AdmissionFlow flow = flowOf(request);
+        controller.noteWaitForCore(cores.waitFor(false));
+        Duration cpu = isShared ? PLATFORM_CPU : costOf(request.getCode().getHash());
+        return controller.admit(flowOf(request), cpu, SendId.of(request)) || refuse("share");
+    }
 
-        boolean isShort = new LegForecast(0, usual.ofFunction().toNanos()).isShort();
-        // A surge of cheap calls never waits for a long turn, but it slows those that run. So it yields when they
-        // queue.
-        boolean isCheapSurge = isShared || (isShort && !flow.name().equals(code));
-        Duration wait = cores.waitFor(true);
-        controller.observeStart(flow, isCheapSurge ? wait.plus(cores.waitFor(false)) : wait);
-        return controller
-                .admit(flow, isShared ? usual.ofPlatform() : usual.total(), SendId.of(request))
-                .thenApply(isAdmitted -> isAdmitted ? Optional.of(flow) : refuse("share"));
+    /** Likewise counts a send that has passed {@link #admitBackground}. */
+    void countBackground(Request request) {
+        controller.count(AdmissionFlow.BACKGROUND, costOf(request.getCode().getHash()), SendId.of(request));
     }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
     public boolean isInBurst(AdmissionFlow flow) {
-        return controller.backlogOf(flow) > CALLS_THAT_ALWAYS_FIT;
+        return controller.unfinishedOf(flow) > CALLS_THAT_ALWAYS_FIT;
     }
 
     /** For a send that was admitted, and has left nothing running. */
     public void forget(Request request) {
-        controller.release(flowOf(request), SendId.of(request), false);
+        controller.release(SendId.of(request), false);
     }
 
-    /** Another attempt at an accepted invocation. Its flow outweighs any of new work, but cannot shut those out. */
+    /** Another attempt at an accepted invocation. New work yields to it. */
     public boolean admitRetry(Duration cpu) {
         return hasRoom()
-                && controller.tryAdmit(
-                        AdmissionFlow.RETRIES, UsualCost.UNKNOWN.ofPlatform().plus(cpu));
+                && controller.admitFor(
+                        AdmissionFlow.RETRIES, PLATFORM_CPU.plus(cpu), TIME_TO_RETRY.plus(cpu.multipliedBy(2)));
     }
 
     /** An invocation of the module with this hash that nobody waits for. */
     public boolean admitBackground(String code) {
-        return hasRoom()
-                && controller.tryAdmit(
-                        AdmissionFlow.BACKGROUND, usualCostOf(code).total());
-    }
-
-    /** Whether a waiting client's node may ask home for the outcome. This may wait for the flow's turn. */
-    boolean admitQuestion() {
-        return controller
-                .admit(AdmissionFlow.OUTCOME_QUERIES, AdmissionController.LOOK_UP_COST)
-                .join();
+        return hasRoom() && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(code), TIME_TO_SEND);
     }
 
     /** Whether this node can take an attempt that has been accepted already, by recovery or from another node. */
@@ -182,25 +142,20 @@ public final class InvocationAdmission {
         isLeaving = true;
     }
 
-    /** For an attempt on this node, wherever it was admitted. */
-    public QueueObserver observerOf(Request request) {
-        AdmissionFlow flow = flowOf(request);
-        return (delay, leg) -> controller.observe(flow, delay, leg.isShort(), Duration.ofNanos(leg.cpuNanos()));
-    }
-
-    public void observeCommit(AdmissionFlow flow, Duration latency) {
-        controller.observeCommit(flow, latency);
-    }
-
     public void learnFrom(Entry ended) {
-        controller.release(flowOf(ended.getRequest()), SendId.of(ended.getRequest()), true);
+        controller.release(SendId.of(ended.getRequest()), true);
+        Duration cpu = Duration.ofNanos(1000 * ended.getEnding().getCpuMicros());
+        usualCpus.asMap().merge(ended.getRequest().getCode().getHash(), cpu, InvocationAdmission::usualAfter);
+    }
 
-        usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), UsualCost.of(ended), UsualCost::after);
+    private static Duration usualAfter(Duration usual, Duration last) {
+        Duration heeded = Collections.min(List.of(last, PLATFORM_CPU.plus(usual).multipliedBy(MOST_OVER_USUAL)));
+        return usual.plus(heeded.minus(usual).dividedBy(INVOCATIONS_REMEMBERED));
     }
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */
     public Duration usualCpu(String code) {
-        return usualCostOf(code).ofFunction();
+        return Objects.requireNonNullElse(usualCpus.getIfPresent(code), Duration.ZERO);
     }
 
     Duration schedulingDelay() {
@@ -211,16 +166,17 @@ public final class InvocationAdmission {
         if (request.getIsBackground()) {
             return AdmissionFlow.BACKGROUND;
         }
-        return AdmissionFlow.ofInvocations(
-                request.getFlow() == 0 ? request.getCode().getHash() : Integer.toHexString(request.getFlow()));
+        return request.getFlow() == 0
+                ? new AdmissionFlow(request.getCode().getHash(), AdmissionFlow.Kind.FUNCTION)
+                : new AdmissionFlow(Integer.toHexString(request.getFlow()), AdmissionFlow.Kind.HOT_OBJECT);
     }
 
-    private UsualCost usualCostOf(String code) {
-        return Objects.requireNonNullElse(usualCosts.getIfPresent(code), UsualCost.UNKNOWN);
+    private Duration costOf(String code) {
+        return PLATFORM_CPU.plus(usualCpu(code));
     }
 
-    private Optional<AdmissionFlow> refuse(String shortOf) {
+    private boolean refuse(String shortOf) {
         refusals.withTag("short_of", shortOf).increment();
-        return Optional.empty();
+        return false;
     }
 }

@@ -8,7 +8,6 @@ import dev.driftwood.invocation.attempt.GuestExecutor;
 import dev.driftwood.invocation.memory.BlockingListener;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
-import dev.driftwood.invocation.placement.ExecutionLeg;
 import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
@@ -103,10 +102,6 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         turn.holdsNoMemory =
                 attempt.lodger().map(GuestMemoryLease::holdsNothing).orElse(false)
                         && attempt.journey().cpuNanos() == 0;
-        if (attempt.journey().leg().kind() != ExecutionLeg.Kind.READ) {
-            // Placement has spoken for a leg that reads, on the node that chose where it runs.
-            attempt.journey().joinsQueue(waitFor(rest.isShort()));
-        }
         synchronized (this) {
             lane.add(turn, System.nanoTime());
             dispatch();

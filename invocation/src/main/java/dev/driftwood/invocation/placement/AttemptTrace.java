@@ -60,7 +60,6 @@ public final class AttemptTrace {
     private volatile int legs;
     private long cpuNanos;
     private ExecutionLeg leg;
-    private QueueObserver queues = (_, _) -> {};
     private boolean hasMovedOnThisLeg;
     private boolean isAwaited;
     private final boolean stays;
@@ -189,20 +188,6 @@ public final class AttemptTrace {
     /** What this node knows of functions. */
     public FunctionProfiles profiles() {
         return here.habits();
-    }
-
-    public void reportQueuesTo(QueueObserver observer) {
-        queues = observer;
-    }
-
-    /** Tells admission that the attempt is in a queue which no leg has forecast. Any thread may call it. */
-    public void reportQueue(Duration delay) {
-        queues.joinedQueue(delay, new LegForecast(0, 0));
-    }
-
-    /** Tells admission how long this leg is expected to wait for other work. */
-    public void joinsQueue(Duration delay) {
-        queues.joinedQueue(delay, forecast());
     }
 
     /** A function moves at most once on a leg, so it never bounces without progress. Nor is any node asked twice. */

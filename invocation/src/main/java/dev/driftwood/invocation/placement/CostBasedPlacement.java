@@ -79,9 +79,6 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
         Offer best = heapBytes < leg.readBytes() && !awaitsCopy
                 ? new Search(read, attemptTrace, placementCostModel, heapBytes, here).cheapest()
                 : here;
-        if (isLegNew) {
-            attemptTrace.joinsQueue(Duration.ofNanos(placementCostModel.queueing(best)));
-        }
         return best.equals(here)
                 ? PlacementDecision.HERE
                 : new PlacementDecision.At(best.from().node());

@@ -4,7 +4,6 @@ import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.placement.ClusterLoadView.Candidate;
 import dev.driftwood.invocation.placement.ClusterLoadView.Offer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,7 +54,6 @@ public record FixedPlacement(PlacementPolicy policy, ClusterLoadView market) imp
                                             market.nanosPerByteTo(offer.from().node())))))
                     .orElse(here);
         }
-        attemptTrace.joinsQueue(Duration.ofNanos(placementCostModel.queueing(best)));
         return best.equals(here)
                 ? PlacementDecision.HERE
                 : new PlacementDecision.At(best.from().node());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.placement.HotObjects;
-import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
@@ -14,25 +13,20 @@ import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class InvocationAdmissionTest {
     private static final String CODE = "thumbnail";
     private static final Duration CPU = Duration.ofMillis(40);
 
     private long now;
-    private Duration schedulingDelay = Duration.ZERO;
-    private Duration ownShortQueue = Duration.ZERO;
+    private int sends;
     private Duration ownQueue = Duration.ZERO;
     private final ObjectHeat heat = new ObjectHeat(() -> now);
     private final InvocationAdmission admission = new InvocationAdmission(
-            new AdmissionController(2, () -> schedulingDelay, () -> now, _ -> {}),
-            isShort -> isShort ? ownShortQueue : ownQueue,
+            new AdmissionController(2, () -> Duration.ZERO, () -> now),
+            _ -> ownQueue,
             () -> true,
             new HotObjects(heat),
             new SimpleMeterRegistry());
@@ -49,11 +43,7 @@ class InvocationAdmissionTest {
                     now += Duration.ofMillis(2).toNanos();
                     Request send =
                             request("photos/any").toBuilder().setSeed(seed).build();
-                    return admission
-                            .admit(send, false)
-                            .getNow(Optional.empty())
-                            .filter(flow -> !admission.isInBurst(flow))
-                            .isPresent();
+                    return admission.admit(send, false) && !admission.isInBurst(InvocationAdmission.flowOf(send));
                 }))
                 .hasSizeBetween(1, 14);
     }
@@ -65,15 +55,6 @@ class InvocationAdmissionTest {
         assertThat(admittedOfAHundred(Duration.ofMillis(2))).isEqualTo(100);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 100, 100", "100, 30, 75"})
-    void aFunctionThatWritesOftenIsHeldBackAtADelayThatOthersBear(int writes, long least, long most) {
-        schedulingDelay = Duration.ofMillis(15);
-        learn(writes);
-
-        assertThat(admittedOfAHundred(Duration.ofMillis(4))).isBetween(least, most);
-    }
-
     @Test
     void oneCallWithThousandsOfWritesGetsNoCheapCallRefused() {
         learn(3000);
@@ -82,7 +63,7 @@ class InvocationAdmissionTest {
     }
 
     @Test
-    void norDoesOneThatComputedForSeconds() {
+    void oneCallThatComputedForSecondsGetsNoCheapCallRefused() {
         learn(0);
         admission.learnFrom(Entry.newBuilder()
                 .setRequest(request("photos/any"))
@@ -98,62 +79,30 @@ class InvocationAdmissionTest {
                     now += apart.toNanos();
                     Request send =
                             request("photos/any").toBuilder().setSeed(seed).build();
-                    return admission.admit(send, false).getNow(Optional.empty()).isPresent();
+                    return admission.admit(send, false);
                 })
                 .count();
     }
 
     @Test
-    void theQueuesOfAHotObjectDoNotHoldBackOtherWorkOfTheSameFunction() {
+    void aSurgeOnAHotObjectIsRefusedAndOtherCallsOfItsFunctionAreNot() {
         learn(1);
         heat.noteOpened("photos/viral");
         heat.noteReported("photos/viral", 400);
-        admission
-                .observerOf(request("photos/viral"))
-                .joinedQueue(Duration.ofSeconds(1), new LegForecast(0, CPU.toNanos()));
-        admission.observerOf(request("photos/any")).joinedQueue(Duration.ZERO, new LegForecast(0, CPU.toNanos()));
 
-        assertThat(admittedOfTwenty(() -> {}, () -> admits("photos/viral"))).isLessThan(5);
-        assertThat(admittedOfTwenty(() -> {}, () -> admits("photos/any"))).isEqualTo(20);
+        assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral"))).hasSizeBetween(10, 40);
+        assertThat(IntStream.range(0, 10).filter(_ -> admits("photos/any"))).hasSize(10);
     }
 
     @Test
-    void aSurgeOfCheapCallsGoesByItsOwnNodesQueueThoughItsReadsMeetNone() {
-        heat.noteOpened("photos/viral");
-        heat.noteReported("photos/viral", 400);
-        ownQueue = Duration.ofSeconds(1);
-
-        int admitted = 0;
-        for (int call = 0; call < 500; call++) {
-            now += Duration.ofMillis(2).toNanos();
-            admitted += admits("photos/viral") ? 1 : 0;
-        }
-
-        assertThat(admitted).isLessThan(250);
-    }
-
-    @Test
-    void atAModerateQueueRetriesGoOnAndBackgroundWorkStops() {
+    void whileNewCallsAreRefusedRetriesGoOnAndBackgroundWorkIsOneCallAtATime() {
         learn(1);
-        Runnable othersQueue = () -> admission
-                .observerOf(request("photos/any"))
-                .joinedQueue(Duration.ofMillis(200), new LegForecast(0, CPU.toNanos()));
+        assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/any"))).hasSizeLessThan(50);
 
-        assertThat(admittedOfTwenty(othersQueue, () -> admission.admitRetry(CPU)))
-                .isEqualTo(20);
-        assertThat(admittedOfTwenty(othersQueue, () -> admission.admitBackground(CODE)))
-                .isLessThan(6);
-    }
-
-    @Test
-    void aQueueAtTheGatewayHoldsAFlowBackThoughItsFunctionsGoOnToIdleNodes() {
-        learn(1);
-        ownShortQueue = Duration.ofMillis(300);
-        Runnable idleHolder = () -> admission
-                .observerOf(request("photos/any"))
-                .joinedQueue(Duration.ZERO, new LegForecast(0, CPU.toNanos()));
-
-        assertThat(admittedOfTwenty(idleHolder, () -> admits("photos/any"))).isLessThan(6);
+        assertThat(IntStream.range(0, 10).filter(_ -> admission.admitRetry(CPU)))
+                .hasSize(10);
+        assertThat(IntStream.range(0, 10).filter(_ -> admission.admitBackground(CODE)))
+                .hasSize(1);
     }
 
     @Test
@@ -162,16 +111,6 @@ class InvocationAdmissionTest {
 
         assertThat(admits("photos/any")).isFalse();
         assertThat(admission.admitRetry(CPU)).isFalse();
-    }
-
-    private long admittedOfTwenty(Runnable meanwhile, BooleanSupplier admits) {
-        return IntStream.range(0, 20)
-                .filter(_ -> {
-                    now += Duration.ofMillis(25).toNanos();
-                    meanwhile.run();
-                    return admits.getAsBoolean();
-                })
-                .count();
     }
 
     private void learn(int writes) {
@@ -183,12 +122,12 @@ class InvocationAdmissionTest {
     }
 
     private boolean admits(String key) {
-        return admission.admit(request(key), false).getNow(Optional.empty()).isPresent();
+        return admission.admit(request(key), false);
     }
 
     private Request request(String key) {
         Request send = Request.newBuilder()
-                .setId("id")
+                .setId("id " + sends++)
                 .setCode(Code.newBuilder().setHash(CODE))
                 .setArguments("{\"source\": \"" + key + "\"}")
                 .build();

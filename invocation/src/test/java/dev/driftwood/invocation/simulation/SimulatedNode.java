@@ -34,10 +34,10 @@ import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
-import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
@@ -55,6 +55,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -97,11 +98,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         this.world = world;
         Executor tasks = task -> world.time.spawn(life, task);
         var meters = new CompositeMeterRegistry();
-        var controller = new AdmissionController(
-                SimulatedCores.COUNT,
-                () -> Duration.ZERO,
-                world.time::nanos,
-                tick -> world.time.after(AdmissionController.TICK, tick));
+        var controller = new AdmissionController(SimulatedCores.COUNT, () -> Duration.ZERO, world.time::nanos);
         cores = new SimulatedCores(world.time);
         admission = new InvocationAdmission(
                 controller,
@@ -142,7 +139,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 breaker,
                 this,
                 () -> new Uptime(bootedAt, Instant.EPOCH, Instant.EPOCH.plusNanos(world.time.nanos())),
-                _ -> {},
+                this::announce,
                 tasks,
                 world.time::nanos);
     }
@@ -181,9 +178,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     void spend(Duration cpu) {
-        admission
-                .observerOf(Request.getDefaultInstance())
-                .joinedQueue(cores.waitForOne(), new LegForecast(0, cpu.toNanos()));
         cores.spend(cpu);
     }
 
@@ -240,11 +234,27 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 }
             }
             send.obstacle().ifPresent(obstacle -> blockedSends.remember(request, obstacle));
+            if (!send.isAwaitingHome()
+                    && send.verdict().getGranted()
+                    && send.verdict().getEntry().hasEnding()) {
+                admission.learnFrom(send.verdict().getEntry());
+            }
             return !send.isAwaitingHome() && !send.verdict().hasEntry();
         } catch (HomeUnreachable e) {
             var _ = breaker.probe(home);
             return !e.mayApply();
+        } finally {
+            if (!send.mayBeRunning()) {
+                admission.forget(request);
+            }
         }
+    }
+
+    /** Only its gateway knows the send. */
+    private void announce(Entry ended) {
+        Arrays.stream(world.nodes)
+                .filter(node -> node.sends.containsKey(ended.getRequest().getSeed()))
+                .forEach(gateway -> gateway.admission.learnFrom(ended));
     }
 
     private boolean isHeldBack(Request request) {
@@ -273,11 +283,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private boolean isAdmitted(Request request) {
-        var verdict = admission.admit(request, false);
-        while (!verdict.isDone()) {
-            world.time.sleep(NAP);
-        }
-        return verdict.join().isPresent();
+        return admission.admit(request, false);
     }
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
@@ -401,7 +407,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         reportIfDue(attempt);
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
-                    .ifPresent(admission::learnFrom);
+                    .ifPresent(this::announce);
             attempts.remove(attempt);
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
                 excused.add(attempt.number());

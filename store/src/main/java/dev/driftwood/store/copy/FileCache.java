@@ -2,10 +2,10 @@ package dev.driftwood.store.copy;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.driftwood.base.DecayingCount;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.file.BlobStore;
-import dev.driftwood.store.heat.DecayingCount;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package dev.driftwood.store.heat;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.driftwood.base.DecayingCount;
 import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import java.util.HashMap;

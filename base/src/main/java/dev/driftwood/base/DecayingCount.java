@@ -1,4 +1,4 @@
-package dev.driftwood.store.heat;
+package dev.driftwood.base;
 
 import java.time.Duration;
 

@@ -1,0 +1,53 @@
+package dev.driftwood.base.load;
+
+import dev.driftwood.base.DecayingCount;
+import java.time.Duration;
+
+/**
+ * How fast the cluster gets through the work that one node admits, in seconds of CPU time a second. An idle node has no endings to
+ * go by, so it is trusted to do a second's work on each core until it falls behind. Not thread-safe.
+ */
+final class NodePace {
+    private static final Duration MEMORY = Duration.ofSeconds(2);
+
+    /** Longer calls end too seldom to give a steady rate in that time. */
+    private static final double MOST_WORK_OF_A_FREQUENT_CALL = 0.5;
+
+    private static final Duration MEMORY_OF_LONG_CALLS = Duration.ofSeconds(20);
+
+    /** However slow a node is, it takes about ten small calls at a time. */
+    private static final double LEAST = 0.15;
+
+    private static final double SECONDS_TO_LOSE_TRUST = 0.5;
+    private static final double SECONDS_TO_REGAIN_TRUST = 10;
+
+    private final int cores;
+    private final DecayingCount ended;
+    private final DecayingCount endedOfLongCalls;
+    private double trusted;
+
+    NodePace(int cores, long now) {
+        this.cores = cores;
+        trusted = cores;
+        ended = new DecayingCount(MEMORY, now);
+        endedOfLongCalls = new DecayingCount(MEMORY_OF_LONG_CALLS, now);
+    }
+
+    double at(long now) {
+        double measured = ended.at(now) / (double) MEMORY.toSeconds()
+                + endedOfLongCalls.at(now) / (double) MEMORY_OF_LONG_CALLS.toSeconds();
+        return Math.max(measured, Math.max(trusted, LEAST));
+    }
+
+    void noteEnded(double work, long now) {
+        (work > MOST_WORK_OF_A_FREQUENT_CALL ? endedOfLongCalls : ended).add(work, now);
+    }
+
+    void loseTrust(double forSeconds) {
+        trusted *= Math.exp(-forSeconds / SECONDS_TO_LOSE_TRUST);
+    }
+
+    void regainTrust(double forSeconds) {
+        trusted = Math.min(cores, trusted + cores * forSeconds / SECONDS_TO_REGAIN_TRUST);
+    }
+}
