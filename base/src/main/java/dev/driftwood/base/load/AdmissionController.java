@@ -12,8 +12,9 @@ import java.util.function.Supplier;
  * {@link NodePace} of late. By Little's law, what is admitted then takes about that long, whichever resource is short. Requests are
  * weighed by CPU time, but only against each other: a weight that is wrong is as wrong in the pace, and cancels out.
  *
- * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. Nor
- * overdue requests, unless there are signs of a queue, since they may only be waiting for a dead shard or a stalled disk.
+ * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. An
+ * overdue request may only be waiting for a dead shard or a slow disk. So it counts in full only while the cores are behind, as a
+ * small call while nearly all calls are slow, and otherwise not at all.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
@@ -28,7 +29,8 @@ public final class AdmissionController {
     /** A lasting queue gains nothing by its length, and its slowest calls take twice the mean. */
     private static final double HORIZON_OF_A_FLOOD = 0.35;
 
-    private static final double HORIZON_OF_BACKGROUND_BESIDE_CALLERS = 0.15;
+    /** For work that comes all at once, and must leave callers about half of the cores. */
+    private static final double HORIZON_BESIDE_CALLERS = 0.15;
 
     /** A burst becomes a flood by degrees, as the share of refusals rises to this. */
     private static final double REFUSED_IN_A_FLOOD = 0.25;
@@ -50,6 +52,15 @@ public final class AdmissionController {
     /** Messages wait this long for a thread only on a node that is cold or crowded, where perhaps no call ends at all. */
     private static final Duration LAG_OF_A_QUEUE = Duration.ofMillis(10);
 
+    /** In seconds. What a call weighs once it no longer needs a core. */
+    private static final double WORK_OF_A_WAITING_CALL = 0.02;
+
+    /** Added to the calls among which refusals are counted, so that a few by chance are no flood. */
+    private static final double CALLS_THAT_PROVE_LITTLE = 8;
+
+    /** The same for slow endings, in seconds of work. */
+    static final double WORK_THAT_PROVES_LITTLE = 0.005;
+
     private static final double OVERDUE_SHARE_WHEN_BEHIND = 0.1;
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(50);
 
@@ -63,10 +74,12 @@ public final class AdmissionController {
     private final UnfinishedWork unfinished = new UnfinishedWork();
     private final RecentShare slow;
     private final RecentShare refused;
+    private final RecentShare refusedOfLongCalls;
     private long reviewedAt;
     private boolean isLagging;
     private boolean areCallsSlow;
-    private volatile boolean areCoresBehind;
+    private boolean areCoresBehind;
+    private volatile Duration waitForCore = Duration.ZERO;
 
     /** @param schedulingDelay how long messages wait for a thread, here or at the peers that this node calls */
     public AdmissionController(int cores, Supplier<Duration> schedulingDelay, LongSupplier nanoTime) {
@@ -75,8 +88,9 @@ public final class AdmissionController {
         this.nanoTime = nanoTime;
         reviewedAt = nanoTime.getAsLong();
         pace = new NodePace(cores, reviewedAt);
-        slow = new RecentShare(reviewedAt);
-        refused = new RecentShare(reviewedAt);
+        slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
+        refused = new RecentShare(RecentShare.MEMORY, CALLS_THAT_PROVE_LITTLE, reviewedAt);
+        refusedOfLongCalls = new RecentShare(NodePace.MEMORY_OF_LONG_CALLS, CALLS_THAT_PROVE_LITTLE, reviewedAt);
     }
 
     /**
@@ -90,7 +104,7 @@ public final class AdmissionController {
         account.noteSent(secondsOf(cpu), now);
         boolean fits = fits(account, secondsOf(cpu), now);
         if (flow.isOfCallers()) {
-            refused.add(!fits, secondsOf(cpu), now);
+            refusalsOf(secondsOf(cpu)).add(!fits, 1, now);
         }
         if (fits) {
             add(account, cpu, request, FORGOTTEN_AFTER, now);
@@ -134,7 +148,7 @@ public final class AdmissionController {
 
     /** Notes how long a function would now wait for one of this node's cores. */
     public void noteWaitForCore(Duration wait) {
-        areCoresBehind = secondsOf(wait) > SLOW_AFTER;
+        waitForCore = wait;
     }
 
     public synchronized int unfinishedOf(AdmissionFlow flow) {
@@ -156,20 +170,22 @@ public final class AdmissionController {
         double demand = own.demand(now);
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
-        double flood = Math.min(1, Math.max(refused.at(now) / REFUSED_IN_A_FLOOD, surge));
-        double horizon = kind != Kind.BACKGROUND
-                ? horizonAt(flood)
-                : hasCallers() ? HORIZON_OF_BACKGROUND_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
+        double flood = Math.min(1, Math.max(refusalsOf(work).at(now) / REFUSED_IN_A_FLOOD, surge));
+        double horizon = switch (kind) {
+            case RETRY -> HORIZON_BESIDE_CALLERS;
+            case BACKGROUND -> hasCallers() ? HORIZON_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
+            default -> horizonAt(flood);
+        };
         double bound = horizon * pace.at(now);
         double most = MOST_OF_THE_HORIZON * horizon;
-        double ownWork = own.work(most, isQueueing(own) || own.slow.at(now) > SLOW_SHARE_OF_A_QUEUE);
-        if (kind == Kind.ACCEPTED) {
+        double ownWork = own.work(most, mostOfOverdue(own, most, own.slow.at(now) > SLOW_SHARE_OF_A_QUEUE));
+        if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
         double counted = ownWork;
         for (FlowAccount other : unfinished.flows()) {
             if (other != own && (kind == Kind.BACKGROUND || standsInTheWay(other, demand, now))) {
-                counted += other.work(most, isQueueing(other));
+                counted += other.work(most, mostOfOverdue(other, most, false));
             }
         }
         if (kind == Kind.BACKGROUND) {
@@ -183,6 +199,10 @@ public final class AdmissionController {
                         && ownWork + weight < bound / (2 * unfinished.flows().size()));
     }
 
+    private RecentShare refusalsOf(double work) {
+        return NodePace.isLong(work) ? refusedOfLongCalls : refused;
+    }
+
     private static boolean standsInTheWay(FlowAccount other, double ofDemand, long now) {
         return other.flow.kind() != Kind.BACKGROUND && other.demand(now) <= FAR_MORE * ofDemand;
     }
@@ -191,8 +211,13 @@ public final class AdmissionController {
         return unfinished.flows().stream().anyMatch(account -> account.flow.isOfCallers());
     }
 
-    private boolean isQueueing(FlowAccount account) {
-        return isLagging || (account.flow.kind() != Kind.STORAGE && (areCallsSlow || areCoresBehind));
+    /** The most that each of the flow's overdue requests counts for. */
+    private double mostOfOverdue(FlowAccount account, double most, boolean isFlowSlow) {
+        boolean runsFunctions = account.flow.kind() != Kind.STORAGE;
+        if (isLagging || (runsFunctions && areCoresBehind)) {
+            return most;
+        }
+        return isFlowSlow || (runsFunctions && areCallsSlow) ? WORK_OF_A_WAITING_CALL : 0;
     }
 
     private static double horizonAt(double flood) {
@@ -207,20 +232,22 @@ public final class AdmissionController {
         }
         isLagging = schedulingDelay.get().compareTo(LAG_OF_A_QUEUE) >= 0;
         areCallsSlow = slow.at(now) > SLOW_SHARE_OF_A_QUEUE;
-        double flood = Math.min(1, refused.at(now) / REFUSED_IN_A_FLOOD);
+        double flood = Math.min(1, Math.max(refused.at(now), refusedOfLongCalls.at(now)) / REFUSED_IN_A_FLOOD);
+        areCoresBehind = secondsOf(waitForCore) > horizonAt(flood);
         unfinished.age(horizonAt(flood), now);
         double all = 0;
         double queued = 0;
         for (FlowAccount account : unfinished.flows()) {
             if (account.flow.kind() != Kind.BACKGROUND) {
                 all += account.inTime.work + account.overdue.work;
-                queued += isQueueing(account) ? account.overdue.work : 0;
+                queued += account.work(0, mostOfOverdue(account, Double.MAX_VALUE, false));
             }
         }
         double elapsed = (double) (now - reviewedAt) / 1e9;
         // Slow disks make every call slow at any load, so slowness alone says nothing until the bound has been reached.
-        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && (isLagging || flood > OVERDUE_SHARE_WHEN_BEHIND)) {
-            pace.loseTrust(Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
+        double sureness = isLagging ? 1 : flood;
+        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && sureness > OVERDUE_SHARE_WHEN_BEHIND) {
+            pace.loseTrust(sureness * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
         } else {
             pace.regainTrust(elapsed * (1 - flood));
         }

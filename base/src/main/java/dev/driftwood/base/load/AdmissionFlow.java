@@ -15,6 +15,9 @@ public record AdmissionFlow(String name, Kind kind) {
         /** An answer is owed for it, so no other flow stands in its way. */
         ACCEPTED,
 
+        /** Likewise, but all that have waited for a shard come at once when it returns. */
+        RETRY,
+
         /** Nobody waits for it, so it stands in no other flow's way. */
         BACKGROUND
     }
@@ -22,7 +25,7 @@ public record AdmissionFlow(String name, Kind kind) {
     public static final AdmissionFlow OBJECT_READS = new AdmissionFlow("object reads", Kind.STORAGE);
     public static final AdmissionFlow OBJECT_WRITES = new AdmissionFlow("object writes", Kind.STORAGE);
     public static final AdmissionFlow OUTCOME_QUERIES = new AdmissionFlow("outcome queries", Kind.ACCEPTED);
-    public static final AdmissionFlow RETRIES = new AdmissionFlow("retries", Kind.ACCEPTED);
+    public static final AdmissionFlow RETRIES = new AdmissionFlow("retries", Kind.RETRY);
     public static final AdmissionFlow BACKGROUND = new AdmissionFlow("background", Kind.BACKGROUND);
 
     boolean isOfCallers() {

@@ -34,7 +34,7 @@ final class FlowAccount {
 
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
-        slow = new RecentShare(now);
+        slow = new RecentShare(RecentShare.MEMORY, AdmissionController.WORK_THAT_PROVES_LITTLE, now);
         sent = new DecayingCount(DEMAND_MEMORY, now);
     }
 
@@ -48,8 +48,8 @@ final class FlowAccount {
         return flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? cores : cores / OBJECTS_OF_A_FUNCTION;
     }
 
-    double work(double mostOfEach, boolean withOverdue) {
-        return inTime.workWithEachAtMost(mostOfEach) + (withOverdue ? overdue.workWithEachAtMost(mostOfEach) : 0);
+    double work(double mostOfEach, double mostOfEachOverdue) {
+        return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEachOverdue);
     }
 
     int unfinished() {

@@ -13,7 +13,7 @@ final class NodePace {
     /** Longer calls end too seldom to give a steady rate in that time. */
     private static final double MOST_WORK_OF_A_FREQUENT_CALL = 0.5;
 
-    private static final Duration MEMORY_OF_LONG_CALLS = Duration.ofSeconds(20);
+    static final Duration MEMORY_OF_LONG_CALLS = Duration.ofSeconds(20);
 
     /** However slow a node is, it takes about ten small calls at a time. */
     private static final double LEAST = 0.15;
@@ -39,8 +39,12 @@ final class NodePace {
         return Math.max(measured, Math.max(trusted, LEAST));
     }
 
+    static boolean isLong(double work) {
+        return work > MOST_WORK_OF_A_FREQUENT_CALL;
+    }
+
     void noteEnded(double work, long now) {
-        (work > MOST_WORK_OF_A_FREQUENT_CALL ? endedOfLongCalls : ended).add(work, now);
+        (isLong(work) ? endedOfLongCalls : ended).add(work, now);
     }
 
     void loseTrust(double forSeconds) {
