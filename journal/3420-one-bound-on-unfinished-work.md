@@ -56,21 +56,6 @@ After the last, 97% were on time in the first second and all from the second. Be
 
 Thumbnails were not measured with the bound, because deploying the function timed out after three minutes, for a reason that was not traced. At a37c69a0 they reached 1.01 of capacity at twice it, and 0.03 at ten times.
 
-## What is open
+## What was open
 
-**This is not ready to be merged.** Three cases of the fault simulations fail, each by having fewer calls served or on time:
-
-- `SlowCommitsSimulationTest.belowCapacityEveryCallSucceeds`, with three keys and commits of 2 s.
-- `OutageSimulationTest.whatHasWaitedForAShardDoesNotMakeOtherCallsLateWhenItReturns`, with its first seed: 69 of 70 are on time.
-- `OutageSimulationTest.aHomeThatIsDownBlocksNoKeyOfAHealthyShard`, which now fails in another way than is expected.
-
-The other long cases of those classes, and of `StormSimulationTest`, were not run again after the last change, and no test with real processes was run.
-
-## What to do next
-
-1. Mend those. A guess: overdue calls should count only if calls are slower than they are at a low load. And a call that finds the node just full used to wait for up to a second, which those simulations may need.
-2. Run the tests with real processes. Requests for objects and renditions are now refused at once too, and are counted before a preset's or a form's signature is checked.
-3. Give background turns a lane of their own in `WorkerPool`, left out of `waitFor`, and send a trigger's long calls only while a core is idle. At a37c69a0, 4 of 30 visitors were refused beside a job of AVIFs.
-4. Profile a refusal. It still comes after the arguments are parsed, since they name the hot object.
-5. Let a call whose client does not wait skip `timeLeftToRead`, and drop unaccepted turns that are late.
-6. Measure `SlowStart`'s surcharge, which was kept because nothing here tells peers that a node is cold.
+At 834755ca three cases of the fault simulations failed. [Entry 3620](3620-calls-that-only-wait-filled-the-bound.md) has their causes.

@@ -227,7 +227,8 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3400](3400-holders-are-each-others-witnesses.md) | A shard's holders cannot be each other's witnesses | |
 | [3401](3401-ratis-stays.md) | Ratis stays, again | |
 | [3480](3480-one-table-of-peers.md) | One table of peers | |
-| [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work, which is not in the product yet | |
+| [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work | |
+| [3620](3620-calls-that-only-wait-filled-the-bound.md) | Calls that only waited filled the bound | |
 
 ## Clients, the network and the JVM
 
@@ -316,4 +317,3 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2170](2170-a-newcomer-guesses-thirty-names-and-follows-a-thumbnail.md) | A newcomer guesses thirty names, and follows a thumbnail | |
 | [2960](2960-what-the-fixes-cost-the-main-job.md) | What the fixes cost the main job | |
 | [3340](3340-upgrading-from-v47.md) | Upgrading from V47 | |
-| [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work | |

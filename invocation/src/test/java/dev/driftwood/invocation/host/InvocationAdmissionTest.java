@@ -99,8 +99,8 @@ class InvocationAdmissionTest {
         learn(1);
         assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/any"))).hasSizeLessThan(50);
 
-        assertThat(IntStream.range(0, 10).filter(_ -> admission.admitRetry(CPU)))
-                .hasSize(10);
+        assertThat(IntStream.range(0, 100).filter(_ -> admission.admitRetry(CPU)))
+                .hasSizeBetween(5, 10);
         assertThat(IntStream.range(0, 10).filter(_ -> admission.admitBackground(CODE)))
                 .hasSize(1);
     }
