@@ -7,6 +7,7 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.tracing.PhaseTimes;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -49,10 +50,12 @@ public final class Invocations {
      *     accepts it only while that event is waiting
      */
     public InvocationReply invoke(InvocationRequest request, Optional<Origin> origin, Duration wait) {
+        var times = new PhaseTimes(submitter.clock(), PhaseTimes.Phase.ADMISSION);
         try {
             return switch (admission.admit(request, origin)) {
                 case SendAdmission.Admitted(var permit) -> {
                     try (permit) {
+                        times.enter(PhaseTimes.Phase.OUTCOME);
                         yield submit(permit, wait);
                     }
                 }
@@ -67,6 +70,8 @@ public final class Invocations {
             var _ = breaker.probe(InvocationIds.homeOf(request.id()));
             String why = String.valueOf(e.getMessage());
             return e.mayApply() ? new InvocationReply.Unknown(why) : refuse(Reason.UNAVAILABLE, why);
+        } finally {
+            times.log("send", request.id());
         }
     }
 

@@ -12,6 +12,7 @@ import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
+import dev.driftwood.invocation.tracing.PhaseTimes;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -70,6 +71,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
     private static boolean isEchoOfAFailedOpening(ILoggingEvent event) {
         return event.getLoggerName().startsWith(RATIS)
                 && event.getFormattedMessage().endsWith("-RaftServerProxy has failed (STARTING -> EXCEPTION)");
+    }
+
+    static void showPhases() {
+        ((Logger) LoggerFactory.getLogger(PhaseTimes.class)).setLevel(Level.DEBUG);
     }
 
     /** Sets how much Driftwood's own code says. At {@code trace}, libraries say more too. */

@@ -71,6 +71,9 @@ public final class Main {
     /** One process may be several members in turn: when its identity retires, it starts afresh with the next. */
     private void serve() throws IOException {
         Logging.setLevel(config.logLevel());
+        if (config.logsPhases()) {
+            Logging.showPhases();
+        }
         if (config.logsJson()) {
             Logging.useJson();
         }

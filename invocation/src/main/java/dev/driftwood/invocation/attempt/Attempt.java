@@ -15,6 +15,7 @@ import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.tracing.PhaseTimes;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.EarlierOutputs;
 import dev.driftwood.invocation.wire.Ending;
@@ -54,6 +55,7 @@ public final class Attempt implements CommittingAttempt {
 
     private volatile Request request;
     private final AttemptTrace journey;
+    private final PhaseTimes times;
     private volatile @Nullable InvocationNumber number;
     private volatile @Nullable InvocationDeadline deadline;
     private Overlay overlay;
@@ -75,6 +77,7 @@ public final class Attempt implements CommittingAttempt {
         this.request = request;
         this.overlay = new Overlay(overlay, request.getTimeMillis());
         this.journey = journey;
+        times = new PhaseTimes(journey.clock(), PhaseTimes.Phase.ARRIVAL);
         if (number != null) {
             acceptedAs(number);
         }
@@ -370,6 +373,10 @@ public final class Attempt implements CommittingAttempt {
 
     public AttemptTrace journey() {
         return journey;
+    }
+
+    public PhaseTimes times() {
+        return times;
     }
 
     /** About what its request takes, which its function pays for unless that is spilled. */

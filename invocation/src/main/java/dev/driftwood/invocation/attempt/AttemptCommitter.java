@@ -5,6 +5,7 @@ import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.commit.CommitOutcome;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.tracing.PhaseTimes.Phase;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
@@ -22,6 +23,7 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
     private static final Logger log = LoggerFactory.getLogger(AttemptCommitter.class);
 
     CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
+        attempt.times().enter(Phase.COMMIT);
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
         attempt.turns().takeForCommit(DeletionCheck.of(attempt, commits).addTo(withRivalsFirst(commits)), store);
         CommitOutcome decision = commits.stream()

@@ -14,6 +14,7 @@ import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.placement.PlacementDecision;
+import dev.driftwood.invocation.tracing.PhaseTimes.Phase;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.object.ObjectName;
@@ -54,6 +55,7 @@ public record EffectHandler(
                 }
                 AttemptInputs.beforeReading(attempt, store);
                 boolean pulls = isPlaced && store.startPulling(effect, attempt.journey());
+                attempt.times().enter(Phase.of(effect, pulls));
                 EffectAnswer answer = effects.perform(effect, rest, buffer);
                 attempt.journey().resumed(effect, rest, pulls);
                 step = turn(attempt, () -> store.readOn(attempt, rest.resume(answer)));
@@ -93,7 +95,9 @@ public record EffectHandler(
     }
 
     private boolean ships(Attempt attempt, Effect effect, Continuation rest) {
+        attempt.times().enter(Phase.PLACEMENT);
         while (placement.choose(effect, rest, attempt.journey()) instanceof PlacementDecision.At(var node)) {
+            attempt.times().enter(Phase.SHIPPING);
             if (attempt.canTravel() && shipper.ship(node, attempt, rest)) {
                 store.missed(effect);
                 return true;
@@ -175,7 +179,13 @@ public record EffectHandler(
 
     /** Runs guest code until its next step. */
     public Step turn(Attempt attempt, Supplier<Step> guest) {
-        Step next = guests.run(attempt, () -> new AttemptMemory(attempt).payFor(passLooks(attempt, guest.get())));
+        attempt.times().enter(Phase.QUEUE);
+        Step next = guests.run(attempt, () -> {
+            attempt.times().enter(Phase.COMPUTE);
+            Step step = new AttemptMemory(attempt).payFor(passLooks(attempt, guest.get()));
+            attempt.times().enter(Phase.HANDLER);
+            return step;
+        });
         attempt.journey().reached(next);
         return next;
     }

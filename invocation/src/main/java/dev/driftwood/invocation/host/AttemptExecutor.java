@@ -220,6 +220,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
                 log.error("An attempt broke", e);
             } finally {
                 attemptHeartbeats.remove(visit);
+                attempt.times().log(attempt.task().isPresent() ? "task" : "attempt", attempt.id());
             }
         });
     }

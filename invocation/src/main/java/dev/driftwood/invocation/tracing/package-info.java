@@ -1,5 +1,5 @@
 /**
- * Exports the hops that an ended invocation's record already holds as OpenTelemetry spans. Nothing here runs while a function
- * does, and no class of the SDK is loaded unless an endpoint is set.
+ * Shows operators where calls went and where their time did. The hops that an ended invocation's record already holds are exported
+ * as OpenTelemetry spans, and no class of that SDK is loaded unless an endpoint is set.
  */
 package dev.driftwood.invocation.tracing;

@@ -19,6 +19,11 @@ enum Setting {
      * covers it.
      */
     LOG_JSON("log.json"),
+    /**
+     * Shows where each call's time went. It is off because a call then logs about three lines. Turn it on to find out why calls are
+     * slow (journal 3800).
+     */
+    LOG_PHASES("log.phases"),
     PEER_ADDRESS("peer.address"),
     PEER_LISTEN("peer.listen"),
     HTTP_LISTEN("http.listen"),
