@@ -10,6 +10,7 @@ import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.ClusterFile;
 import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,12 @@ import picocli.CommandLine.Parameters;
         name = "load",
         header = "Put a running cluster under load, from one machine or several.",
         description = "It writes to the bucket 'load', and needs the shipped functions. See docs/capacity.md.",
-        subcommands = {LoadCommand.Photos.class, LoadCommand.Stock.class, LoadCommand.Run.class, LoadCommand.Merge.class
+        subcommands = {
+            LoadCommand.Photos.class,
+            LoadCommand.Time.class,
+            LoadCommand.Stock.class,
+            LoadCommand.Run.class,
+            LoadCommand.Merge.class
         },
         footer = {
             "",
@@ -90,6 +96,21 @@ public final class LoadCommand {
             var objects = new CorpusSpec(
                     seed, photos, CorpusSpec.REFERENCE_MEDIAN_BYTES, CorpusSpec.REFERENCE_SIGMA, traffic.profile());
             Album.make(dir, objects, traffic, checkout.map(Path::toAbsolutePath).orElseGet(Checkout::root));
+        }
+    }
+
+    @Command(name = "time", header = "Time an album's jobs natively here, and print a request's mean CPU in ms.")
+    static final class Time implements Runnable {
+        @Parameters(paramLabel = "DIR", description = "The album. It keeps the times, which decide what is on time.")
+        Path dir;
+
+        @Option(names = "--checkout", paramLabel = "DIR", description = "A folder that has the album's build/native.")
+        Optional<Path> checkout = Optional.empty();
+
+        @Override
+        public void run() {
+            Duration mean = Album.time(dir, checkout.map(Path::toAbsolutePath).orElseGet(Checkout::root));
+            System.out.println((double) mean.toNanos() / 1e6);
         }
     }
 

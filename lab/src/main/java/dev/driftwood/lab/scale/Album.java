@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +67,26 @@ public final class Album implements Catalogue {
                             Digest.of(output), references.nativeCpu(job).toNanos());
                 });
         Json.write(folder.resolve(INDEX), new Index(objects, traffic, outputs));
+    }
+
+    /**
+     * Runs every job natively on all cores at once, and keeps those times in the album, where they decide what is on time.
+     *
+     * @return the mean CPU time of a request of the mix
+     */
+    public static Duration time(Path folder, Path checkout) {
+        Index index = Json.read(folder.resolve(INDEX), Index.class);
+        Corpus corpus = Corpus.kept(index.corpus(), folder.toAbsolutePath());
+        var mix = new Mix(corpus, index.mix());
+        List<Job> jobs = List.copyOf(mix.shares().keySet());
+        References references = new References(corpus, checkout).prepare(jobs);
+        List<Output> outputs = IntStream.range(0, jobs.size())
+                .mapToObj(i -> new Output(
+                        index.outputs().get(i).content(),
+                        references.nativeCpu(jobs.get(i)).toNanos()))
+                .toList();
+        Json.write(folder.resolve(INDEX), new Index(index.corpus(), index.mix(), outputs));
+        return references.meanNativeCpu(mix);
     }
 
     /** @param objects is rounded up to whole copies of the corpus */

@@ -41,7 +41,9 @@ final class Customers {
         Deadline deadline = Deadline.after(PATIENCE);
         boolean mayRun = false;
         while (true) {
-            Reply reply = balancer.send(node -> clients.invoke(node, errand.order(), false));
+            boolean isFirst = !mayRun;
+            Reply reply = balancer.send(node ->
+                    isFirst ? clients.invokeAsNew(node, errand.order()) : clients.invoke(node, errand.order(), false));
             if (reply instanceof Standing standing
                     && (standing.ended() || (standing.state().equals("refused") && !mayRun))) {
                 check(errand, standing);

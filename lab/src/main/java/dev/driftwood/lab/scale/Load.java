@@ -10,6 +10,7 @@ import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.workload.Clients;
 import dev.driftwood.lab.chaos.workload.FinalAudit;
+import dev.driftwood.lab.chaos.workload.PlannedInvocation;
 import dev.driftwood.lab.client.DedicatedConnections;
 import dev.driftwood.lab.load.Arrivals;
 import dev.driftwood.lab.load.LoadGenerator;
@@ -38,7 +39,19 @@ import java.util.function.Consumer;
 
 /** One part of an open-loop load: arrivals go on however slowly the cluster answers. It runs once. */
 public final class Load {
+    private static final String CALLS_FILE = "calls.jsonl";
     private static final Duration SETTLING = Duration.ofMinutes(2);
+
+    /** A line of {@link #CALLS_FILE}. */
+    record Ended(
+            String id,
+            String function,
+            String arguments,
+            long dueMillis,
+            long lagMicros,
+            long tookMicros,
+            long nativeMicros,
+            String ending) {}
 
     /** @param start the same for every part */
     public record Plan(Catalogue catalogue, Traffic traffic, Instant start, Part part) {}
@@ -70,7 +83,7 @@ public final class Load {
         this.customers = new Customers(balancer);
     }
 
-    /** Leaves its results in the folder, and its history if it records one. */
+    /** Leaves its results and a line for each call in the folder, and its history if it records one. */
     public Results run(Path dir) {
         Folders.create(dir);
         if (plan.traffic().recorded() == 0) {
@@ -86,13 +99,14 @@ public final class Load {
 
     private Results run(Path dir, Clients recorded) {
         List<Score> scores = plan.traffic().steps().stream().map(Score::of).toList();
-        try (balancer) {
+        try (balancer;
+                var calls = new LineFile<Ended>(dir.resolve(CALLS_FILE))) {
             progress.accept(Score.HEADING);
             long from = System.nanoTime()
                     + Duration.between(Instant.now(), plan.start()).toNanos();
             try (var steps = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (Score score : scores) {
-                    LoadGenerator errands = offer(score, from, recorded);
+                    LoadGenerator errands = offer(score, from, recorded, calls);
                     from += Duration.ofSeconds(score.step().seconds()).toNanos();
                     steps.execute(() -> {
                         try {
@@ -112,7 +126,7 @@ public final class Load {
     }
 
     /** Returns when the step's last errand has begun. */
-    private LoadGenerator offer(Score score, long fromNanos, Clients recorded) {
+    private LoadGenerator offer(Score score, long fromNanos, Clients recorded, LineFile<Ended> calls) {
         var errands = new LoadGenerator();
         double perSecond = (double) score.step().perSecond() / plan.part().count();
         Arrivals.poisson(perSecond, Duration.ofSeconds(score.step().seconds()), random)
@@ -124,7 +138,7 @@ public final class Load {
                     boolean isRecorded = random.nextDouble() < plan.traffic().recorded();
                     Deadline due = LoadGenerator.waitUntil(fromNanos, after);
                     boolean isSent = errands.tryBegin(inFlight, () -> {
-                        Optional<Output> output = send(errand, isRecorded ? recorded : unrecorded, due, score);
+                        Optional<Output> output = send(errand, isRecorded ? recorded : unrecorded, due, score, calls);
                         output.filter(_ -> isRecorded).ifPresent(saved -> customers.readBack(saved, recorded));
                     });
                     if (!isSent) {
@@ -136,19 +150,26 @@ public final class Load {
         return errands;
     }
 
-    private Optional<Output> send(Errand errand, Clients clients, Deadline due, Score score) {
-        score.lags().add(System.nanoTime() - due.nanoTime());
+    private Optional<Output> send(Errand errand, Clients clients, Deadline due, Score score, LineFile<Ended> calls) {
+        long lag = System.nanoTime() - due.nanoTime();
+        score.lags().add(lag);
         Reply reply = customers.send(errand, clients);
         long took = System.nanoTime() - due.nanoTime();
-        if (!(reply instanceof Standing outcome)) {
-            score.count("unanswered");
+        String ending = endingOf(reply, Send.isOnTime(Duration.ofNanos(took), errand.nativeCpu()));
+        score.count(ending);
+        PlannedInvocation order = errand.order();
+        calls.add(new Ended(
+                order.id(),
+                order.function(),
+                order.arguments(),
+                Instant.now().minusNanos(took).toEpochMilli(),
+                lag / 1000,
+                took / 1000,
+                errand.nativeCpu().toNanos() / 1000,
+                ending));
+        if (!(reply instanceof Standing outcome && outcome.succeeded())) {
             return Optional.empty();
         }
-        if (!outcome.succeeded()) {
-            score.count((outcome.state() + " " + outcome.error().replaceFirst("(?s):.*", "")).strip());
-            return Optional.empty();
-        }
-        score.count(Send.isOnTime(Duration.ofNanos(took), errand.nativeCpu()) ? Score.ON_TIME : Score.LATE);
         score.waits().add(took);
         Optional<Output> output =
                 outcome.writes().stream().findFirst().map(write -> new Output(write, errand.content()));
@@ -156,6 +177,16 @@ public final class Load {
                         < plan.traffic().readBack())
                 .ifPresent(toReadBack::add);
         return output;
+    }
+
+    private static String endingOf(Reply reply, boolean isInTime) {
+        if (!(reply instanceof Standing outcome)) {
+            return "unanswered";
+        }
+        if (outcome.succeeded()) {
+            return isInTime ? Score.ON_TIME : Score.LATE;
+        }
+        return (outcome.state() + " " + outcome.errorCode()).strip();
     }
 
     /** Whoever makes faults ends them with the load, and the audit waits for the last node to return. */

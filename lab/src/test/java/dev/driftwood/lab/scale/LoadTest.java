@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,8 +19,10 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +41,7 @@ class LoadTest {
     private final Instant start = Instant.now();
     private final Map<String, String> objects = new ConcurrentHashMap<>();
     private final Set<String> ids = ConcurrentHashMap.newKeySet();
+    private final Queue<String> firstSends = new ConcurrentLinkedQueue<>();
     private HttpServer node;
 
     @TempDir
@@ -70,6 +74,11 @@ class LoadTest {
         assertThat(score.due()).isEqualTo(ids.size());
         assertThat(score.succeeded()).isEqualTo(ids.size() - 2).isEqualTo(whole.readBack());
         assertThat(score.waits().millisAt(100)).as("the wait before a resend").isGreaterThan(200);
+        assertThat(Folders.read(dir.resolve("part0/calls.jsonl")).lines().map(Json::parse))
+                .filteredOn(call -> call.path("id").asText().endsWith(REFUSED))
+                .singleElement()
+                .matches(call -> call.path("ending").asText().equals("refused overloaded"));
+        assertThat(firstSends).as("only a first send says that it is one").containsExactlyInAnyOrderElementsOf(ids);
     }
 
     private Path run(int index) {
@@ -85,6 +94,9 @@ class LoadTest {
     private void sample(HttpExchange exchange) throws IOException {
         String id = exchange.getRequestHeaders().getFirst("Idempotency-Key");
         JsonNode arguments = Json.parse(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+        if (String.valueOf(exchange.getRequestHeaders().get("Prefer")).contains("first-send")) {
+            firstSends.add(id);
+        }
         if (ids.add(id) && id.endsWith(FIRST_IN_DOUBT)) {
             reply(exchange, 504, Json.compact(Map.of("state", "unknown")));
             return;

@@ -201,6 +201,15 @@ public final class Clients {
                                 : node.http().invokeAs(order.id(), order.function(), order.arguments())));
     }
 
+    /** For the first send of an id, which says so. */
+    public Reply invokeAsNew(Target node, PlannedInvocation order) {
+        var request = new Request.Invoke(order.id(), order.function(), order.script(), false, order.result());
+        return call(
+                node,
+                request,
+                () -> standing(node.http().invokeAsNew(order.id(), order.function(), order.arguments())));
+    }
+
     Reply find(Target node, String id) {
         return call(node, new Request.Find(id), () -> standing(node.http().find(id)));
     }
