@@ -31,22 +31,23 @@ class Node:
     machine: int
     slot: int
     host: str
+    first_port: int
     rack: str
 
     @property
     def http(self) -> str:
-        return f"{self.host}:{FIRST_PORT + 2 * self.slot}"
+        return f"{self.host}:{self.first_port + 2 * self.slot}"
 
     @property
     def peer(self) -> str:
-        return f"{self.host}:{FIRST_PORT + 2 * self.slot + 1}"
+        return f"{self.host}:{self.first_port + 2 * self.slot + 1}"
 
 
 class Fleet:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.nodes = [
-            Node(f"s{machine * options.each + slot}", machine, slot, host, f"r{machine % options.racks}")
+            Node(f"s{machine * options.each + slot}", machine, slot, host, options.port, f"r{machine % options.racks}")
             for machine, host in enumerate(options.hosts.split(","))
             for slot in range(options.each)
         ]
@@ -72,10 +73,13 @@ class Fleet:
         except OSError:
             return False
 
+    def description(self) -> str:
+        nodes = [{"name": n.name, "role": "storage", "rack": n.rack, "url": self.url(n)} for n in self.nodes]
+        return json.dumps({"token": self.secret("token"), "nodes": nodes})
+
     def describe(self) -> None:
         """Print the cluster.json that `driftwood load` takes."""
-        nodes = [{"name": n.name, "role": "storage", "rack": n.rack, "url": self.url(n)} for n in self.nodes]
-        print(json.dumps({"token": self.secret("token"), "nodes": nodes}))
+        print(self.description())
 
     def start(self) -> None:
         """Start this machine's nodes, and print when all of them served, in seconds since 1970."""
@@ -190,15 +194,7 @@ class Fleet:
             os.kill(self.pid(node), signal.SIGKILL)
 
 
-def main() -> None:
-    methods = (Fleet.describe, Fleet.start, Fleet.init, Fleet.kill, Fleet.churn, Fleet.watch, Fleet.evict)
-    actions = {action.__name__: action for action in methods}
-    parser = argparse.ArgumentParser(
-        description=__doc__,
-        epilog="\n".join(f"{name:9} {action.__doc__}" for name, action in actions.items()),
-        formatter_class=argparse.RawDescriptionHelpFormatter,
-    )
-    parser.add_argument("action", choices=actions)
+def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--hosts", required=True, help="every machine that runs nodes, with commas between")
     parser.add_argument("--secret-file", type=Path, required=True, help="random bytes, the same on every machine")
     parser.add_argument("--certs", type=Path, help="a folder that `driftwood certs` made for the nodes s0, s1 and so on")
@@ -209,10 +205,24 @@ def main() -> None:
     parser.add_argument("--release", type=Path, default=Path("/opt/driftwood"))
     parser.add_argument("--dir", type=Path, default=Path("."), help="for the nodes' data and logs")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for every node")
+    parser.add_argument("--port", type=int, default=FIRST_PORT, help="the first of two for each node of a machine")
+
+
+def main() -> None:
+    methods = (Fleet.describe, Fleet.start, Fleet.init, Fleet.kill, Fleet.churn, Fleet.watch, Fleet.evict)
+    actions = {action.__name__: action for action in methods}
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(f"{name:9} {action.__doc__}" for name, action in actions.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("action", choices=actions)
+    add_options(parser)
     parser.add_argument("--start", type=int, default=0, metavar="SECOND", help="since 1970")
     parser.add_argument("--seconds", type=int, default=60)
     options = parser.parse_args()
     actions[options.action](Fleet(options))
 
 
-main()
+if __name__ == "__main__":
+    main()
