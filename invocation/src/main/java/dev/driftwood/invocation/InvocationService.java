@@ -1,5 +1,6 @@
 package dev.driftwood.invocation;
 
+import java.util.function.BooleanSupplier;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
@@ -40,7 +41,6 @@ import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.RankClockGossip;
-import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -132,7 +132,7 @@ public final class InvocationService implements AutoCloseable {
     private final PeriodicTask surveys;
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
-    private final SlowStart slowStart;
+    private final CallForwarder forwarder;
     private final AttemptHeartbeats attemptHeartbeats;
     private final RankClockGossip rankGossip;
     private final Tracing tracing;
@@ -143,6 +143,7 @@ public final class InvocationService implements AutoCloseable {
     private final HomeRecoverySupervisor localHomes;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
+    private volatile BooleanSupplier isGettingReady = () -> true;
     private volatile boolean isWarm;
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
@@ -156,10 +157,9 @@ public final class InvocationService implements AutoCloseable {
                 memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()), workers);
         heat = cluster.store().heat();
         controller = cluster.admission();
-        slowStart = new SlowStart(System::nanoTime);
         var functionProfiles = new FunctionProfiles();
         var peerLoadTable =
-                new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
+                new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
         var homes = new HomeClient(
                 cluster.groups(),
                 settings.retention(),
@@ -262,7 +262,7 @@ public final class InvocationService implements AutoCloseable {
                         host,
                         memory,
                         tracing,
-                        slowStart,
+                        () -> isGettingReady.getAsBoolean(),
                         ranks,
                         clock),
                 new Submitter(
@@ -277,6 +277,7 @@ public final class InvocationService implements AutoCloseable {
                         new SecondSends(homes, clock),
                         clock),
                 lostWrites::checked);
+        forwarder = new CallForwarder(transport, cluster.maps(), invocations, memory, clock);
         renditions = new Renditions(
                 settings.renditions(),
                 settings.intermediates(),
@@ -286,7 +287,7 @@ public final class InvocationService implements AutoCloseable {
                 dependencies,
                 metrics);
         opened.takeFrom(renditions);
-        warmUp = new StartUpPreloader(cluster.maps(), homes, functions, slowStart);
+        warmUp = new StartUpPreloader(cluster.maps(), homes, functions);
         localHomes = new HomeRecoverySupervisor(
                 cluster.groups(),
                 transport,
@@ -325,18 +326,27 @@ public final class InvocationService implements AutoCloseable {
         return functions.functions();
     }
 
-    /** Call it once, when this node's replicas are running, so that it takes no time from them. It waits. */
-    public void warmUp() {
-        warmUp.run();
-        if (slowStart.isCold()) {
+    /** The way in for clients' own calls. */
+    public CallForwarder forwarder() {
+        return forwarder;
+    }
+
+    /** New calls do not start here while the condition holds. It must not block. */
+    public void refuseWhile(BooleanSupplier condition) {
+        isGettingReady = condition;
+    }
+
+    /** See {@link StartUpPreloader#run}. Call it when this node's replicas are running, so that it takes no time from them. */
+    public boolean preload() {
+        return warmUp.run();
+    }
+
+    /** Says that this node is ready. If it expects calls, it takes a few at first, and more as those end in time. */
+    public void open(boolean expectsCalls) {
+        if (expectsCalls) {
             controller.beginSlowStart();
         }
         isWarm = true;
-    }
-
-    /** Whether this node has yet to warm up. */
-    public boolean isCatchingUp() {
-        return !isWarm;
     }
 
     /** Takes no more attempts, and waits for those that are here to end or move on, so that none has to be run again. */

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation;
 
+import java.util.function.BooleanSupplier;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.RunSupervisor;
@@ -10,7 +11,6 @@ import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.RankClock;
-import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Code;
@@ -70,7 +70,7 @@ final class SendAdmission {
     private final AttemptExecutor host;
     private final Budget memory;
     private final Tracing tracing;
-    private final SlowStart slowStart;
+    private final BooleanSupplier isGettingReady;
     private final RankClock ranks;
     private final MonotonicClock clock;
     private final SecureRandom seeds = new SecureRandom();
@@ -82,7 +82,7 @@ final class SendAdmission {
             AttemptExecutor host,
             Budget memory,
             Tracing tracing,
-            SlowStart slowStart,
+            BooleanSupplier isGettingReady,
             RankClock ranks,
             MonotonicClock clock) {
         this.self = self;
@@ -92,14 +92,14 @@ final class SendAdmission {
         this.host = host;
         this.memory = memory;
         this.tracing = tracing;
-        this.slowStart = slowStart;
+        this.isGettingReady = isGettingReady;
         this.ranks = ranks;
         this.clock = clock;
     }
 
     /** The caller must close the permit or the place in the answer. */
     Answer admit(InvocationRequest request, Optional<Origin> origin) {
-        if (!slowStart.hasBegun() && !request.isPartOfAdmittedCall()) {
+        if (isGettingReady.getAsBoolean() && !request.isPartOfAdmittedCall()) {
             return new Rejected(
                     Reason.OVERLOADED, "this node has just started, and is warming up; try again, or try another");
         }
@@ -142,7 +142,7 @@ final class SendAdmission {
                 Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
     }
 
-    private static long bytesToWait(InvocationRequest request) {
+    static long bytesToWait(InvocationRequest request) {
         return WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length();
     }
 

@@ -20,7 +20,6 @@ import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
-import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -160,9 +159,6 @@ class CrowdedGatewayTest {
     private Invocations gateway(Transport transport, GuestMemoryPool guestMemoryPool) {
         MonotonicClock clock = MonotonicClock.SYSTEM;
         Submitter submitter = crowdedSubmitter(transport, guestMemoryPool, clock);
-        var nanos = new AtomicLong();
-        var slowStart = new SlowStart(nanos::get);
-        nanos.set(Duration.ofDays(1).toNanos());
         var memory = new Budget("waiters", 1 << 20);
         return new Invocations(
                 new SendAdmission(
@@ -172,7 +168,7 @@ class CrowdedGatewayTest {
                         submitter.host(),
                         memory,
                         Tracing.OFF,
-                        slowStart,
+                        () -> false,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
                 submitter,

@@ -15,7 +15,6 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.RankClock;
-import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -74,9 +73,6 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
     /** It has only what a send needs until its function is known. */
     @SuppressWarnings("NullAway")
     private InvocationReply invoke(String id) {
-        var nanos = new AtomicLong();
-        var slowStart = new SlowStart(nanos::get);
-        nanos.set(Duration.ofDays(1).toNanos());
         ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
         var memory = new Budget("waiters", 1 << 20);
         MonotonicClock clock = MonotonicClock.SYSTEM;
@@ -89,7 +85,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         null,
                         memory,
                         null,
-                        slowStart,
+                        () -> false,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
                 new Submitter(

@@ -9,7 +9,6 @@ import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
-import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Origin;
@@ -37,7 +36,7 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
             hostThatOnlyAdmits(),
             new Budget("waiters", 1 << 20),
             Tracing.OFF,
-            warm(),
+            () -> false,
             new RankClock(MonotonicClock.SYSTEM, Instant.EPOCH),
             MonotonicClock.SYSTEM);
 
@@ -80,12 +79,6 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
                 null,
                 new SimpleMeterRegistry());
         return new AttemptExecutor(null, null, null, null, admission, null, null, null);
-    }
-
-    private static SlowStart warm() {
-        var slowStart = new SlowStart(() -> 0);
-        slowStart.skip();
-        return slowStart;
     }
 
     @Override

@@ -11,10 +11,17 @@ import java.time.Duration;
 
 /**
  * Says whether this node can serve clients, and if not, why. A node that sheds load is still ready, since taking it out of
- * a balancer would only overload the others. The warm-up is the last step, and so never holds up the node's replicas.
+ * a balancer would only overload the others.
+ *
+ * <p>It also leads a node back after a start. At first the node only follows, and passes its clients' calls on. Once it has applied
+ * its logs it is ready, and runs as many of those calls as it can end in time. Once that is all of them, and it answers about as
+ * fast as its peers, it stops saying that it is returning. Only then is it sent their work, and handed its leads.
  */
 final class HealthCheck implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(100);
+
+    /** Long enough for a balancer to have sent it clients. */
+    private static final Duration TRIAL = Duration.ofSeconds(2);
 
     private final Transport transport;
     private final MapCache maps;
@@ -24,6 +31,7 @@ final class HealthCheck implements AutoCloseable {
     private final InvocationService functions;
     private final Thread warming = Thread.ofVirtual().name("warm-up").unstarted(this::warmUpOnceRunning);
     private volatile boolean isWarm;
+    private volatile boolean isReturning = true;
 
     HealthCheck(
             Transport transport,
@@ -38,6 +46,12 @@ final class HealthCheck implements AutoCloseable {
         this.groups = groups;
         this.membership = membership;
         this.functions = functions;
+        transport.returningWhile(() -> isReturning);
+        // A node that cannot become ready may still be of use as a gateway.
+        functions.refuseWhile(() -> !isWarm && (groups.isCatchingUp() || readiness() == Readiness.WARMING_UP));
+    }
+
+    void start() {
         warming.start();
     }
 
@@ -65,10 +79,25 @@ final class HealthCheck implements AutoCloseable {
             while (readiness() != Readiness.WARMING_UP) {
                 Thread.sleep(POLL);
             }
-            functions.warmUp();
+            boolean expectsCalls = functions.preload();
+            while (groups.isCatchingUp()) {
+                Thread.sleep(POLL);
+            }
+            functions.open(expectsCalls);
             isWarm = true;
+            if (expectsCalls) {
+                awaitKeepingUp();
+            }
+            isReturning = false;
         } catch (InterruptedException _) {
             // The node is closing.
+        }
+    }
+
+    private void awaitKeepingUp() throws InterruptedException {
+        Thread.sleep(TRIAL);
+        while (transport.lag().keptUpFor().compareTo(TRIAL) < 0 || functions.forwarder().hasNeededPeersWithin(TRIAL)) {
+            Thread.sleep(POLL);
         }
     }
 

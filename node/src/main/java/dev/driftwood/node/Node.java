@@ -112,14 +112,14 @@ final class Node implements AutoCloseable {
         MachineMeters.register(config, meters);
         config.transport().tls().ifPresent(tls -> watchCertificates(tls));
 
-        groups.coldWhile(functions::isCatchingUp);
+        var health = new HealthCheck(transport, maps, liveness, groups, membership, functions);
         groups.start();
         membership.start();
         store.start();
         triggers.start();
         notices.start();
 
-        var health = own(new HealthCheck(transport, maps, liveness, groups, membership, functions));
+        own(health).start();
         var services = new Gateway.Services(
                 transport,
                 maps,

@@ -1,5 +1,6 @@
 package dev.driftwood.replication;
 
+import dev.driftwood.replication.ratis.ReplicaCatchUp;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
@@ -51,7 +52,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -72,7 +72,6 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final ReplicaMaintenance upkeep;
     private final PeriodicTask collector;
     private final PeriodicTask reporter;
-    private volatile BooleanSupplier isCold = () -> false;
     private volatile Supplier<FileHoldings> fileHoldings = () -> FileHoldings.NO_FILES;
     private boolean closed;
 
@@ -137,7 +136,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 reserve,
                 batching,
                 new AtomicBoolean(),
-                () -> isCold.getAsBoolean(),
+                new ReplicaCatchUp.Turn(MonotonicClock.SYSTEM),
                 metrics);
         replicas = new LocalReplicas(
                 host, running, unreadable, replica -> appliedListeners.forEach(each -> each.accept(replica)));
@@ -156,7 +155,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
     public void start() {
-        var leaderReclaimThrottle = new LeaderReclaimThrottle(host.transport().lag(), host.isCold());
+        var leaderReclaimThrottle = new LeaderReclaimThrottle(host.transport().lag(), host.transport()::isReturning);
         var catchUps = new CatchUpQueue(host.transport().ownDisk()::hasBeenSlow);
         new ReplicaRpcService(host, replicas, upkeep, leaderReclaimThrottle, catchUps, this::meetsPromotionConditions)
                 .serve();
@@ -198,12 +197,9 @@ public final class RatisGroups implements Groups, AutoCloseable {
         reporter.start();
     }
 
-    /**
-     * While the condition holds, this node's replicas are patient in elections, and it is handed a lead only by a node that is
-     * leaving or cannot lead. The condition must not block.
-     */
-    public void coldWhile(BooleanSupplier condition) {
-        isCold = condition;
+    /** Whether a replica here is still being opened, or is {@linkplain ReplicaCatchUp catching up} since then. */
+    public boolean isCatchingUp() {
+        return replicas.isAnyCatchingUp();
     }
 
     /** Whether this node's replicas may take part in their groups. A compute node has none to hold back. */

@@ -33,7 +33,7 @@ class ColdNodesTest {
             Node candidate = cluster.node(2);
             cluster.node(0).save("first");
             cluster.runUntil(() -> !candidate.localItems().isEmpty());
-            candidate.groups().coldWhile(() -> true);
+            candidate.transport().returningWhile(() -> true);
             voter.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
                 Envelope reply = node.handle(request, caller);
                 if (request.getKind() == Envelope.Kind.VOTE) {
@@ -61,10 +61,10 @@ class ColdNodesTest {
             var settings =
                     Gates.serverOf(cluster.node(0).replica().orElseThrow()).properties();
 
-            cluster.node(0).groups().coldWhile(() -> true);
+            cluster.node(0).transport().returningWhile(() -> true);
             cluster.runUntil(() -> settings.maxRpcTimeoutMs() > 4000);
 
-            cluster.node(0).groups().coldWhile(() -> false);
+            cluster.node(0).transport().returningWhile(() -> false);
             cluster.runUntil(() -> settings.maxRpcTimeoutMs() < 2000);
         }
     }
@@ -77,7 +77,7 @@ class ColdNodesTest {
             var isCold = new AtomicBoolean(true);
             var offers = new AtomicInteger();
             var taken = new AtomicBoolean();
-            cold.groups().coldWhile(isCold::get);
+            cold.transport().returningWhile(isCold::get);
             cold.tap(LocalReplica.STATUS, (request, caller, node) -> {
                 var status = node.handle(request, caller);
                 offers.addAndGet(request.getOffersLead() ? 1 : 0);

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.api;
 
+import dev.driftwood.invocation.CallForwarder;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -50,14 +51,16 @@ public final class InvocationEndpoints {
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
 
     private final Invocations invocations;
+    private final CallForwarder forwarder;
     private final NoticeHosts receivers;
     private final Consumer<String> onRefused;
 
     /** @param onRefused is told the function's name whenever a send is refused for overload or an unavailable shard */
-    public InvocationEndpoints(Invocations invocations, NoticeHosts receivers, Consumer<String> onRefused) {
+    public InvocationEndpoints(Invocations invocations, CallForwarder forwarder, NoticeHosts receivers, Consumer<String> onRefused) {
         this.receivers = receivers;
         this.onRefused = onRefused;
         this.invocations = invocations;
+        this.forwarder = forwarder;
     }
 
     public List<Endpoint> endpoints() {
@@ -121,7 +124,7 @@ public final class InvocationEndpoints {
 
     private InvocationReply tryInvoke(InvocationRequest request, Duration wait) {
         try {
-            return invocations.invoke(request, wait);
+            return forwarder.invoke(request, wait);
         } catch (RuntimeException e) {
             // Neither "refused" nor "failed" would be known to be true.
             log.error("Invocation {} met an unexpected error", request.id(), e);

@@ -16,7 +16,7 @@ public enum Readiness {
     ISOLATED("This node's calls to most other nodes go unanswered. Look for a network fault, which may be one-way."),
     DAMAGED(
             "One of this node's replicas is damaged or cannot be read, and has not been mended yet. Its log says which."),
-    WARMING_UP("This node is loading functions and finding the shards' leaders.");
+    WARMING_UP("This node is applying what it has missed, loading functions and finding the shards' leaders.");
 
     private final String message;
 

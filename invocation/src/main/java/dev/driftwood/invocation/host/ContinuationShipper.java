@@ -80,7 +80,7 @@ public final class ContinuationShipper implements AttemptShipper {
         RpcHandler<RpcPayload<Luggage>, RpcPayload<Receipt>> receive = (parcel, _) -> {
             Luggage luggage = parcel.message();
             var receipt = Receipt.newBuilder()
-                    .setTaken(!transport.lag().isSwamped() && host.receive(luggage, parcel.attachment()))
+                    .setTaken(!transport.isSwamped(transport.self()) && host.receive(luggage, parcel.attachment()))
                     .setQuote(peerLoadTable.quote());
             functionProfiles
                     .known(luggage.getRequest().getCode().getHash(), ExecutionLeg.unpack(luggage.getLeg()))

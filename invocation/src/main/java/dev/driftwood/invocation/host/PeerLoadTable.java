@@ -74,7 +74,6 @@ public final class PeerLoadTable implements ClusterLoadView {
     private final PeerSuspicion liveness;
     private final ObjectCalls store;
     private final WorkerPool cores;
-    private final SlowStart slowStart;
     private final Cache<NodeId, Heard> heard = Caffeine.newBuilder()
             .expireAfterWrite(MEMORY)
             .executor(Runnable::run)
@@ -92,16 +91,14 @@ public final class PeerLoadTable implements ClusterLoadView {
             MapCache maps,
             PeerSuspicion liveness,
             ObjectCalls store,
-            WorkerPool cores,
-            SlowStart slowStart) {
+            WorkerPool cores) {
         this.transport = transport;
         this.maps = maps;
         this.liveness = liveness;
         this.store = store;
         this.cores = cores;
-        this.slowStart = slowStart;
         transport.serve(INQUIRE, (inquiry, _) -> quote(inquiry));
-        transport.mentionBacklog(cores::backlog, slowStart::surcharge);
+        transport.mentionBacklog(cores::backlog);
     }
 
     @Override
@@ -247,7 +244,7 @@ public final class PeerLoadTable implements ClusterLoadView {
         return Quote.newBuilder()
                 .setShortWaitMicros(cores.waitFor(true).toNanos() / 1000)
                 .setLongWaitMicros(
-                        cores.waitFor(false).plus(slowStart.surcharge()).toNanos() / 1000)
+                        cores.waitFor(false).toNanos() / 1000)
                 .setNear(describe(liveness.link(true)))
                 .setFar(describe(liveness.link(false)));
     }

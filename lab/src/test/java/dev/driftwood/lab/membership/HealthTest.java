@@ -3,6 +3,7 @@ package dev.driftwood.lab.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
@@ -23,7 +24,7 @@ class HealthTest {
 
     @BeforeAll
     static void start() {
-        cluster = LAB.start(ClusterSpec.of(3, 1)).deployShippedFunctions("sample");
+        cluster = LAB.start(ClusterSpec.of(3, 1)).deployShippedFunctions("append");
         Retrying.untilOk(Operator.PATIENCE, () -> cluster.client().createBucket("box"));
     }
 
@@ -47,6 +48,26 @@ class HealthTest {
             cluster.heal();
         }
         victim.awaitReady();
+    }
+
+    @Test
+    void aNodeThatHasJustReturnedRefusesNoCallAndRunsEachOnce() {
+        LabNode node = cluster.node("s2");
+        node.kill();
+        Retrying.untilEnded(Operator.PATIENCE, () -> append(cluster.node("s0"), "first"));
+        int calls = 1;
+
+        node.start().awaitListening();
+        do {
+            InvocationReply reply = append(node, "call-" + ++calls);
+            assertThat(reply.state()).as("%s", reply).isEqualTo("succeeded");
+        } while (!node.client().isReady());
+
+        assertThat(node.client().get("box/log").text()).isEqualTo("once\n".repeat(calls));
+    }
+
+    private static InvocationReply append(LabNode through, String id) {
+        return through.client().invokeAs(id, "append", "{\"key\":\"box/log\",\"line\":\"once\"}");
     }
 
     @Test

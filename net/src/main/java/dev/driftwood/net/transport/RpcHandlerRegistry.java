@@ -57,6 +57,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private volatile BiPredicate<Handshake.Party, Rpc<?, ?>> isRefused = (_, _) -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
     private volatile BooleanSupplier wasCutOff = () -> false;
+    private volatile BooleanSupplier isReturning = () -> false;
     private volatile Optional<ReplicaReport> replicas = Optional.empty();
 
     RpcHandlerRegistry(long inboundBytes, MeterRegistry metrics) {
@@ -164,8 +165,18 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private Condition condition() {
         if (lag.isStarved()) {
             return Condition.STARVED;
+        } else if (isReturning()) {
+            return Condition.RETURNING;
         }
         return lag.isSwamped() || wasCutOff.getAsBoolean() ? Condition.AVOID : Condition.WELL;
+    }
+
+    void returningWhile(BooleanSupplier condition) {
+        isReturning = condition;
+    }
+
+    boolean isReturning() {
+        return isReturning.getAsBoolean();
     }
 
     void mention(ReplicaReport report) {

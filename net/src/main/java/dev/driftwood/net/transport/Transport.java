@@ -1,5 +1,6 @@
 package dev.driftwood.net.transport;
 
+import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.MessageLite;
@@ -245,14 +246,23 @@ public final class Transport implements AutoCloseable {
         return table.of(node).isUnresponsive();
     }
 
+    /** While the condition holds, this node says that it is {@link Condition#RETURNING}. The condition must not block. */
+    public void returningWhile(BooleanSupplier condition) {
+        services.returningWhile(condition);
+    }
+
+    public boolean isReturning() {
+        return services.isReturning();
+    }
+
     /** Whether this node's own link has lately been down. */
     public boolean isFlapping() {
         return table.wasCutOff();
     }
 
-    /** Whether the node is {@linkplain SchedulingDelayMonitor#isSwamped swamped}, by its own last word. So is a peer whose link flaps. */
+    /** Whether the node is {@linkplain SchedulingDelayMonitor#isSwamped swamped}, by its own last word. So is one that is returning, and a peer whose link flaps. */
     public boolean isSwamped(NodeId node) {
-        return node.equals(self()) ? lag().isSwamped() : table.of(node).condition() != Condition.WELL;
+        return node.equals(self()) ? lag().isSwamped() || isReturning() : table.of(node).condition() != Condition.WELL;
     }
 
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isStarved starved}, by its own last word. */
@@ -277,14 +287,10 @@ public final class Transport implements AutoCloseable {
         return node.equals(self()) ? ownDisk().hasBeenSlow() : table.of(node).hasHadSlowDisk();
     }
 
-    /**
-     * Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. Neither must block.
-     *
-     * @param surcharge what peers are told on top, so that they send less
-     */
-    public void mentionBacklog(Supplier<Optional<Duration>> source, Supplier<Duration> surcharge) {
+    /** Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. It must not block. */
+    public void mentionBacklog(Supplier<Optional<Duration>> source) {
         ownBacklog = source;
-        services.mention(() -> source.get().map(surcharge.get()::plus));
+        services.mention(source);
     }
 
     /** How long a function would wait for a core here. */

@@ -61,7 +61,7 @@ class TransportTest {
     @Test
     void everyReplyMentionsTheBacklogUnlessItsNodeWouldRatherBeAsked() throws Exception {
         var backlog = new AtomicReference<>(Optional.of(Duration.ofMillis(70)));
-        server.mentionBacklog(backlog::get, () -> Duration.ZERO);
+        server.mentionBacklog(backlog::get);
         assertThat(client.backlogOf(server.self())).isEmpty();
 
         client.call(server.self(), ECHO, HELLO, soon());

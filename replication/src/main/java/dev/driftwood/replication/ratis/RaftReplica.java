@@ -140,6 +140,7 @@ public final class RaftReplica implements AutoCloseable {
         soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard, folder.savedMark());
         LogSyncListenerPatch.afterEachSync(division.getRaftLog(), () -> {
             if (info.isLeader()) {
+                applier.catchUp().aimAt(division.getRaftLog().getFlushIndex(), state.applied().getIndex());
                 Thread.startVirtualThread(() -> voteGuard.beginTellingOfOwnLog(followers.roundGap()));
             }
         });
@@ -294,6 +295,7 @@ public final class RaftReplica implements AutoCloseable {
         if (request.getKind() == Envelope.Kind.APPEND) {
             forks.hear(sender, request.getApplied(), request.getHistory());
             firstNeededByMembers = request.getFirstNeeded();
+            applier.catchUp().aimAt(request.getProgress().getLastIndex(), state.applied().getIndex());
         }
         return inbound.receive(sender, request, deadline);
     }
@@ -301,6 +303,11 @@ public final class RaftReplica implements AutoCloseable {
     /** Takes in what a leader said outside Ratis: that it leads in that term, and perhaps that an entry is committed. */
     public void hear(NodeId leader, long term, LogPosition committed) throws CallFailed {
         inbound.hear(leader, term, committed);
+    }
+
+    /** See {@link ReplicaCatchUp}. */
+    public boolean isCatchingUp() {
+        return !isLeader() && applier.catchUp().isUnderWay();
     }
 
     /** Whether it has applied nothing for a while. */

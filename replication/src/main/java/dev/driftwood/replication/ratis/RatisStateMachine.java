@@ -54,6 +54,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final VoteFile votes;
     private final ForkDetector forks;
     private final Runnable afterEachEntry;
+    private final ReplicaCatchUp catchUp;
 
     /** Ratis wants a snapshot to have a file. Nothing reads this one's contents: {@link OutboundRaftRpc} sends the state. */
     private final FileInfo tokenFile;
@@ -119,6 +120,7 @@ final class RatisStateMachine extends BaseStateMachine {
         this.afterEachEntry = afterEachEntry;
         this.tokenFile = new Empty(votes.path().toAbsolutePath());
         this.votes = votes;
+        catchUp = new ReplicaCatchUp(host.catchUpTurn());
         Applied applied = state.applied();
         if (applied.getIndex() >= 0) {
             setLastAppliedTermIndex(TermIndex.valueOf(applied.getTerm(), applied.getIndex()));
@@ -136,6 +138,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     ApplyContext context() {
         return state.context();
+    }
+
+    ReplicaCatchUp catchUp() {
+        return catchUp;
     }
 
     boolean isQuiet() {
@@ -274,6 +280,14 @@ final class RatisStateMachine extends BaseStateMachine {
         void make() throws InvalidProtocolBufferException;
     }
 
+    /** Whether it leads, would have to if one more voter failed, or is being waited for to close. */
+    private boolean isNeeded() {
+        RaftServer.Division opened = division;
+        return closing
+                || (opened != null && opened.getInfo().isLeader())
+                || state.context().roster().voters().stream().anyMatch(host.liveness()::isSuspect);
+    }
+
     /** If the replica closes first, this entry and all later ones are applied when it is next opened. */
     private boolean awaitCounts(long index) {
         try {
@@ -292,6 +306,7 @@ final class RatisStateMachine extends BaseStateMachine {
      * would leave it unable to close.
      */
     private void apply(LogEntryProto entry, Change change) {
+        catchUp.awaitTurnFor(entry.getIndex(), this::isNeeded);
         try {
             if (!state.isDamaged() && !state.isOutOfRoom() && awaitCounts(entry.getIndex())) {
                 change.make();

@@ -15,13 +15,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
-import java.util.function.BooleanSupplier;
 
-/**
- * What all the replicas on a node share.
- *
- * @param isCold whether the node has just started, and is still slow and has urgent work
- */
+/** What all the replicas on a node share. */
 public record ReplicaHost(
         Identity identity,
         Transport transport,
@@ -33,7 +28,7 @@ public record ReplicaHost(
         DiskReserve reserve,
         BatchingPolicy batching,
         AtomicBoolean resigned,
-        BooleanSupplier isCold,
+        ReplicaCatchUp.Turn catchUpTurn,
         MeterRegistry metrics) {
     public NodeId self() {
         return identity.id();

@@ -164,7 +164,7 @@ public final class VoteGuard {
         Duration sync =
                 failed > 0 ? host.slowestSync(members, members.voters().size()) : host.syncTimeOfACommit(members);
         return ElectionPatience.ofCandidate(
-                host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual, failed, sync);
+                host.transport().isReturning() ? AdaptiveElectionTimeout.WHEN_SLOW : usual, failed, sync);
     }
 
     /**

@@ -121,6 +121,12 @@ public final class LocalReplicas implements AutoCloseable {
                 || all().stream().anyMatch(replica -> replica.state().isDamaged());
     }
 
+    public boolean isAnyCatchingUp() {
+        return hasOpenedSaved
+                ? running.values().stream().anyMatch(replica -> replica.raft().isCatchingUp())
+                : !isWaitingForRoom();
+    }
+
     List<ReplicaFolder> unreadableFolders() {
         return unreadable.stream().map(this::folder).toList();
     }

@@ -245,7 +245,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             }
             replica.snapshots().discardIfAbandoned();
             if (!replica.state().isDamaged()) {
-                replica.raft().allowForSlowness(host.isCold().getAsBoolean() || reliesOnSwampedNodes(replica));
+                replica.raft().allowForSlowness(host.transport().isReturning() || reliesOnSwampedNodes(replica));
 
                 replica.lineage()
                         .pending()

@@ -336,7 +336,7 @@ public final class GroupRouter {
     }
 
     private Duration longer(Duration pause) {
-        Duration longest = host.isCold().getAsBoolean() ? LONGEST_PAUSE_WHILE_COLD : LONGEST_PAUSE;
+        Duration longest = host.transport().isReturning() ? LONGEST_PAUSE_WHILE_COLD : LONGEST_PAUSE;
         return Collections.min(List.of(pause.multipliedBy(2), longest));
     }
 }
