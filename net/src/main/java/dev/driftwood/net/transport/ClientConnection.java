@@ -59,6 +59,7 @@ final class ClientConnection extends PeerConnection {
 
         final Deadline patience;
         final Deadline deadline;
+        volatile boolean endsWhenLate;
         Head head = Head.getDefaultInstance();
         long repliedAt;
 
@@ -170,6 +171,7 @@ final class ClientConnection extends PeerConnection {
 
     private long register(Rpc<?, ?> rpc, Call call) {
         long id = lastCall.incrementAndGet();
+        call.endsWhenLate = rpc.endsWhenLate();
         calls.put(id, call);
         markAs(rpc.lane());
         expectAnswer();
@@ -191,6 +193,11 @@ final class ClientConnection extends PeerConnection {
         } catch (TimeoutException | ExecutionException _) {
             return false;
         }
+    }
+
+    /** See {@link Rpc#endsWhenLate}. */
+    void noteLate() {
+        calls.values().stream().filter(call -> call.endsWhenLate).forEach(Call::expire);
     }
 
     /** Closes, without holding that against the peer. */

@@ -107,6 +107,12 @@ final class Peer {
         var _ = touch(TrafficClass.CONTROL).dial(TrafficClass.CONTROL).result().thenAccept(ClientConnection::ping);
     }
 
+    void noteLate() {
+        for (TrafficClass lane : TrafficClass.values()) {
+            openConnection(lane).ifPresent(ClientConnection::noteLate);
+        }
+    }
+
     Optional<NodeId> lastAnswerer() {
         return Optional.ofNullable(lastAnswerer);
     }

@@ -23,7 +23,7 @@ public record PeerState(
         return new PeerState(Duration.ZERO, false, report, true, false);
     }
 
-    /** Whether it has missed a heartbeat. That is reason enough to ask another node, and for nothing else. */
+    /** Whether it has missed a heartbeat. That is reason enough to ask another node, or to elect one. */
     public boolean isLate() {
         return isUnresponsive || silence.compareTo(PeerTable.LATE) >= 0;
     }

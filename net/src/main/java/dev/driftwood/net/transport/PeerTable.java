@@ -1,5 +1,6 @@
 package dev.driftwood.net.transport;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.identity.NodeId;
@@ -53,6 +54,7 @@ final class PeerTable {
 
     private final MonotonicClock clock;
     private final Consumer<NodeId> sendHeartbeat;
+    private final List<Consumer<NodeId>> lateListeners = new CopyOnWriteArrayList<>();
     private final Map<NodeId, Row> rows = new ConcurrentHashMap<>();
     private volatile long now;
     private volatile long anyHeardAt;
@@ -62,6 +64,11 @@ final class PeerTable {
     PeerTable(MonotonicClock clock, Consumer<NodeId> sendHeartbeat) {
         this.clock = clock;
         this.sendHeartbeat = sendHeartbeat;
+    }
+
+    /** Tells the listener of each peer that has just turned late on an open connection. It must not block. */
+    void onLate(Consumer<NodeId> listener) {
+        lateListeners.add(listener);
     }
 
     /** A peer that this node has not called lately is taken to be well. Asking costs no message. */
@@ -144,6 +151,9 @@ final class PeerTable {
             long silence = row.silenceSince(anyHeardAt);
             fallenSilent += silence >= CUT_OFF ? 1 : 0;
             isNews |= silence == CUT_OFF;
+            if (row.silenceSince(NEVER) == ticks(LATE)) {
+                lateListeners.forEach(listener -> listener.accept(row.peer));
+            }
             if (row.takeHeartbeatIfDue()) {
                 sendHeartbeat.accept(row.peer);
             }

@@ -1,5 +1,6 @@
 package dev.driftwood.net.transport;
 
+import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -89,6 +90,7 @@ public final class Transport implements AutoCloseable {
         this.services = new RpcHandlerRegistry(settings.inboundBytes(), metrics);
         this.table = services.newPeerTable(this::sendHeartbeat);
         this.sockets = new Sockets(self, settings, services, table, this::meet, metrics);
+        table.onLate(node -> routeTo(node).map(peers::get).ifPresent(Peer::noteLate));
         sockets.every(PeerTable.TICK, table::tick);
         sockets.every(SWEEP_INTERVAL, this::sweep);
         Gauge.builder(
@@ -234,6 +236,11 @@ public final class Transport implements AutoCloseable {
     /** See {@link PeerState#isLate}. */
     public boolean isLate(NodeId node) {
         return !node.equals(self()) && table.of(node).isLate();
+    }
+
+    /** See {@link PeerTable#onLate}. */
+    public void onLate(Consumer<NodeId> listener) {
+        table.onLate(listener);
     }
 
     /** Has every reply and heartbeat carry this report, until the next. */

@@ -54,6 +54,25 @@ class PeerTableTest {
     }
 
     @Test
+    void thoseWhoWaitForAPeerAreToldOnceWhenItTurnsLateButNotOfASlowHandshake() {
+        var late = new ArrayList<NodeId>();
+        table.onLate(late::add);
+        answers.put(THIRD, WELL);
+        table.expectAnswer(ONE);
+        table.dialling(OTHER);
+        table.expectAnswer(THIRD);
+
+        pass(Duration.ofMillis(400));
+        assertThat(late).isEmpty();
+
+        pass(Duration.ofMillis(100));
+        assertThat(late).containsExactly(ONE);
+
+        pass(Duration.ofSeconds(5));
+        assertThat(late).containsExactly(ONE);
+    }
+
+    @Test
     void aSlowHandshakeIsNoOutage() {
         table.dialling(ONE);
         pass(Duration.ofSeconds(4));

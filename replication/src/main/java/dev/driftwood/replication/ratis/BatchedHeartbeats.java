@@ -24,7 +24,7 @@ import org.apache.ratis.util.Timestamp;
  *
  * <p>In a large cluster two nodes share few groups, so sharing messages saves little. What does is that a group which has
  * been quiet for a while also sleeps: its timers are stopped until a later round. That is added to the time that it
- * takes to replace a leader which has fallen silent, though not one whose port is closed.
+ * takes to replace a leader which has fallen silent, unless its port is closed or its followers' nodes call it.
  *
  * <p>Why this is safe: a pulse moves two timers and nothing else. They are the follower's election timer and the
  * leader's record of when it was last answered, and neither votes, commits nor reads rely on a timer.

@@ -55,6 +55,7 @@ public final class RaftReplica implements AutoCloseable {
             Rpc.of("raft.snapshot", TrafficClass.BULK, SnapshotPage.parser(), SnapshotReceipt.parser());
 
     private static final Duration CLOSING_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LEADERS_SILENCE = Duration.ofMillis(450);
     private static final Duration CLOSING_POLL = Duration.ofMillis(10);
 
     private final ReplicaDatabase state;
@@ -76,6 +77,8 @@ public final class RaftReplica implements AutoCloseable {
 
     /** What a leader last said. Until one has, any entry may be needed. */
     private volatile long firstNeededByMembers;
+
+    private volatile Deadline leaderIsOverdueAt = Deadline.after(LEADERS_SILENCE);
 
     private record Named(RaftPeerId peer, NodeId node) {}
 
@@ -295,6 +298,7 @@ public final class RaftReplica implements AutoCloseable {
         if (request.getKind() == Envelope.Kind.APPEND) {
             forks.hear(sender, request.getApplied(), request.getHistory());
             firstNeededByMembers = request.getFirstNeeded();
+            leaderIsOverdueAt = Deadline.after(LEADERS_SILENCE);
             applier.catchUp().aimAt(request.getProgress().getLastIndex(), state.applied().getIndex());
         }
         return inbound.receive(sender, request, deadline);
@@ -322,7 +326,13 @@ public final class RaftReplica implements AutoCloseable {
 
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */
     public boolean confirm(NodeId leader, Rest rest) {
+        leaderIsOverdueAt = Deadline.after(LEADERS_SILENCE);
         return inbound.confirm(leader, rest);
+    }
+
+    /** Whether no leader has called for longer than one does that has work. */
+    public boolean isLeaderOverdue() {
+        return leaderIsOverdueAt.hasPassed();
     }
 
     /**

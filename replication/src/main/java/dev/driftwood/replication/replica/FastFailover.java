@@ -26,9 +26,17 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
 
     enum Cause {
-        CLOSED_PORT,
+        CLOSED_PORT("the port of its leader %s is closed"),
+        /** One follower may only have a bad link, so each survivor must say so. */
+        SILENCE("its leader %s is silent"),
         /** Such a leader still sends a heartbeat now and then, and a hand-over has to wait for its disk like any commit. */
-        SLOW_DISK
+        SLOW_DISK("the disk of its leader %s is slow");
+
+        private final String description;
+
+        Cause(String description) {
+            this.description = description;
+        }
     }
 
     void run() {
@@ -38,7 +46,7 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
                 StatusRequest.newBuilder().setGroup(replica.group().value()).build();
         Deadline deadline = Deadline.after(POLL_TIMEOUT);
         var asked = new HashSet<>(voters);
-        if (cause == Cause.SLOW_DISK) {
+        if (cause != Cause.CLOSED_PORT) {
             asked.remove(leader);
         }
         Map<NodeId, Status> survivors = ParallelPeerQuery.<NodeId, Status>of(
@@ -46,13 +54,9 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
                 .await(_ -> false, deadline);
         boolean undisputed = survivors.size() > voters.size() / 2
                 && !survivors.containsKey(leader)
-                && survivors.values().stream().allMatch(status -> status.getTerm() <= term);
+                && survivors.values().stream().allMatch(status -> status.getTerm() <= term && (cause != Cause.SILENCE || status.getMissesLeader()));
         if (undisputed && heir(survivors).equals(host.self())) {
-            log.info(
-                    "Standing for {}, since the {}",
-                    replica.group(),
-                    (cause == Cause.CLOSED_PORT ? "port of its leader %s is closed" : "disk of its leader %s is slow")
-                            .formatted(leader));
+            log.info("Standing for {}, since {}", replica.group(), cause.description.formatted(leader));
             try {
                 replica.raft().standAtOnce(leader, term);
             } catch (CallFailed _) {

@@ -219,6 +219,11 @@ public final class LocalReplica implements Replica {
         return raft.leader().filter(leader -> !leader.equals(host.self()) || isLeader());
     }
 
+    /** Whether its leader has lately neither called it nor answered this node. */
+    boolean missesLeader() {
+        return raft.isLeaderOverdue() && raft.leader().filter(host.transport()::isLate).isPresent();
+    }
+
     public List<NodeId> votersBehind() {
         return raft.leadership().votersBehind();
     }

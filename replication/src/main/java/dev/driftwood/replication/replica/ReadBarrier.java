@@ -80,7 +80,7 @@ final class ReadBarrier {
     boolean pass(Deadline callers) {
         Deadline deadline = callers.atMost(ROUND_TIMEOUT);
         NodeId leader = raft.leader().orElse(null);
-        if (leader == null) {
+        if (leader == null || host.transport().isLate(leader)) {
             return false;
         }
         if (leader.equals(host.self())) {
@@ -146,6 +146,7 @@ final class ReadBarrier {
     private Map<NodeId, Long> askSeconder(List<Set<NodeId>> electorates, Deadline deadline) {
         NodeId voter = seconder.orElse(null);
         if (voter == null
+                || host.transport().isLate(voter)
                 || (host.liveness().isStarved(voter)
                         && electorates.stream().allMatch(host.liveness()::hasWellMajority))) {
             return Map.of();

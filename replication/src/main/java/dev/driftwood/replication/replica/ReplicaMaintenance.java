@@ -111,6 +111,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
             stir();
             wakeUp.release();
         });
+        host.transport().onLate(_ -> {
+            stirredUntil = Deadline.after(STIRRED_FOR);
+            wakeUp.release();
+        });
         host.identity().onRetirement(this::stop);
         mender.serve();
         thread.start();
@@ -245,7 +249,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             }
             replica.snapshots().discardIfAbandoned();
             if (!replica.state().isDamaged()) {
-                replica.raft().allowForSlowness(host.transport().isReturning() || reliesOnSwampedNodes(replica));
+                replica.raft().allowForSlowness(mayBeSlow(replica));
 
                 replica.lineage()
                         .pending()
@@ -254,6 +258,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
             }
             map.group(replica.group()).ifPresent(plan -> steer(replica, plan));
         }
+    }
+
+    private boolean mayBeSlow(LocalReplica replica) {
+        return host.transport().isReturning() || reliesOnSwampedNodes(replica);
     }
 
     /** Not while a voter is missing, since the group may then need an election at once. */
@@ -267,17 +275,20 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private void replaceDeadLeaders(ClusterMap map) {
         var isDead = new HashMap<>(Map.of(host.self(), false));
         for (LocalReplica replica : replicas.all()) {
-            replica.leader()
-                    .filter(leader -> isDead.computeIfAbsent(
-                            leader,
-                            _ -> map.member(leader)
-                                    .filter(member -> host.transport()
-                                            .isPortClosed(member.address(), Deadline.after(KNOCK_TIMEOUT)))
-                                    .isPresent()))
-                    .ifPresent(leader -> errand(
-                            replica.group(),
-                            new FastFailover(host, replica, leader, FastFailover.Cause.CLOSED_PORT)::run));
+            replica.leader().ifPresent(leader -> {
+                if (isDead.computeIfAbsent(leader, _ -> hasClosedPort(leader, map))) {
+                    errand(replica.group(), new FastFailover(host, replica, leader, FastFailover.Cause.CLOSED_PORT)::run);
+                } else if (replica.missesLeader() && !mayBeSlow(replica)) {
+                    errand(replica.group(), new FastFailover(host, replica, leader, FastFailover.Cause.SILENCE)::run);
+                }
+            });
         }
+    }
+
+    private boolean hasClosedPort(NodeId node, ClusterMap map) {
+        return map.member(node)
+                .filter(member -> host.transport().isPortClosed(member.address(), Deadline.after(KNOCK_TIMEOUT)))
+                .isPresent();
     }
 
     private void replaceSlowLeaders() {

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class TermExchange {
     static final Rpc<BarrierRequest, Barrier> RPC =
-            Rpc.of("raft.term", TrafficClass.CONSENSUS, BarrierRequest.parser(), Barrier.parser());
+            Rpc.of("raft.term", TrafficClass.CONSENSUS, BarrierRequest.parser(), Barrier.parser()).endingWhenLate();
 
     private final Call call;
 

@@ -31,7 +31,8 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
             Rpc.of("group.propose", TrafficClass.CONTROL, Request.parser(), Reply.parser());
     public static final Rpc<Request, Reply> QUERY = Rpc.of(
                     "group.query", TrafficClass.CONTROL, Request.parser(), Reply.parser())
-            .asQuery();
+            .asQuery()
+.endingWhenLate();
 
     static final Rpc<Request, Reply> RELAY =
             Rpc.of("group.relay", TrafficClass.CONTROL, Request.parser(), Reply.parser());

@@ -46,6 +46,9 @@ public final class GroupRouter {
     /** A leader that is only slow looks silent until it has answered a probe. */
     private static final Duration TIME_TO_ANSWER_A_PROBE = Duration.ofSeconds(1);
 
+    private static final Duration LOOK_AT_A_LEADER = Duration.ofMillis(250);
+    private static final Duration LOOK_FOR_A_SUCCESSOR = Duration.ofMillis(50);
+
     /** Doubles after every silence, so that a slow query still gets through. */
     private static final Duration FIRST_PATIENCE_WITH_A_REPLICA = Duration.ofSeconds(1);
 
@@ -151,8 +154,13 @@ public final class GroupRouter {
             var reply = host.transport().callAsync(leader, GroupRequestService.PROPOSE, request, deadline);
             Deadline patience = Deadline.after(PATIENCE_WITH_A_LEADER);
             Deadline trust = patience;
-            while (!awaitEnd(reply, deadline.atMost(TIME_TO_ANSWER_A_PROBE.dividedBy(4))) && !deadline.hasPassed()) {
-                if (host.liveness().mayStillCommit(leader, search(group).voters())
+            Duration look = LOOK_AT_A_LEADER;
+            while (!awaitEnd(reply, deadline.atMost(look)) && !deadline.hasPassed()) {
+                boolean isLate = host.transport().isLate(leader);
+                look = isLate ? LOOK_FOR_A_SUCCESSOR : LOOK_AT_A_LEADER;
+                if (isLate && !findLeader(group, deadline).orElse(leader).equals(leader) && !reply.isDone()) {
+                    throw new CallFailed.NoReply(leader.name() + " has fallen silent, and been replaced");
+                } else if (host.liveness().mayStillCommit(leader, search(group).voters())
                         && leader(group).orElse(leader).equals(leader)) {
                     trust = Deadline.after(TIME_TO_ANSWER_A_PROBE);
                 } else if (trust.hasPassed() && patience.hasPassed()) {

@@ -71,7 +71,7 @@ final class LeaderSearch {
     }
 
     Optional<NodeId> find(Deadline deadline) {
-        lastKnown().filter(host.liveness()::isSuspect).ifPresent(this::doubt);
+        lastKnown().filter(leader -> host.liveness().isSuspect(leader) || host.transport().isLate(leader)).ifPresent(this::doubt);
         return lastKnown().or(() -> RequestCoalescer.valueNow(searches.callDetached(group, deadline)));
     }
 
