@@ -12,6 +12,10 @@ const USUAL_TIMEOUT_MS = 60_000;
 /** A node answers "pending" after this long, so one that takes much longer is taken to be lost. */
 const WAIT_AT_A_NODE_S = 8;
 const PATIENCE_WITH_A_NODE_MS = 2000 * WAIT_AT_A_NODE_S;
+const PROBE_AFTER_MS = 250;
+const PROBE_TIMEOUT_MS = 5000;
+const LOOK_INTERVAL_MS = 100;
+const FIRST_SILENCE_MS = 400;
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
 const OUTPUTS_REMEMBERED = 1024;
@@ -41,6 +45,7 @@ export class OutcomeUnknownError extends Error {
 
 export class DriftwoodClient {
   #nodes;
+  #watches;
   #token;
   #timeoutMs;
   #background;
@@ -50,6 +55,7 @@ export class DriftwoodClient {
   constructor({ nodes, token, timeoutMs = USUAL_TIMEOUT_MS, background = false, notify = "" }) {
     if (!Array.isArray(nodes) || nodes.length === 0) throw new TypeError("name at least one node, or a load balancer");
     this.#nodes = nodes.map((node) => new URL(node));
+    this.#watches = this.#nodes.map((node) => new NodeWatch(node));
     this.#token = String(token).trim();
     // The complaint of Headers would quote it.
     if (/[^ -~]/.test(this.#token)) throw new TypeError("a token is one line of ASCII, with no invisible characters");
@@ -98,7 +104,7 @@ export class DriftwoodClient {
     const headers = { ...this.#notify, "Idempotency-Key": id, Prefer: this.#background ? `${preference}, background` : preference };
     const request = { method: "POST", body: jsonText(args), headers };
     let mayBeAccepted = false;
-    for (let node = this.#anyNode(); ; node++) {
+    for (let node = this.#firstHeardNode(retries); ; node++) {
       const reply = await this.#exchange(node, path, request, retries);
       if (reply.record) return reply.record;
       // The id names another request, so none of these sends was accepted.
@@ -123,25 +129,44 @@ export class DriftwoodClient {
   }
 
   async #find(id, retries) {
-    for (let node = this.#anyNode(); ; node++) {
+    for (let node = this.#firstHeardNode(retries); ; node++) {
       const reply = await this.#exchange(node, `/v1/invocations/${escape(id)}`, {}, retries);
       if (reply.record || reply.refusal.status === 404) return reply.record;
       if (!isWorthRetrying(reply.refusal) || !(await retries.pause())) throw reply.refusal;
     }
   }
 
-  #anyNode() {
-    return Math.floor(Math.random() * this.#nodes.length);
+  #firstHeardNode(retries) {
+    const first = Math.floor(Math.random() * this.#nodes.length);
+    for (let node = first; node < first + this.#nodes.length; node++) {
+      const watch = this.#watches[node % this.#nodes.length];
+      if (!(watch.owesAnswer && watch.isSilentFor(retries.silenceMs))) return node;
+    }
+    return first;
   }
 
   /** Resolves to a record, or to a refusal and whether the request may have taken effect all the same. */
   async #exchange(node, path, request, retries) {
     const url = new URL(path, this.#nodes[node % this.#nodes.length]);
     const headers = new Headers({ ...request.headers, Authorization: `Bearer ${this.#token}` });
+    const watch = this.#watches[node % this.#nodes.length];
+    const leaving = new AbortController();
+    const patienceMs = retries.atMost(PATIENCE_WITH_A_NODE_MS);
+    const limit = setTimeout(() => leaving.abort(new Error(`waited ${patienceMs} ms`)), patienceMs);
+    const look = () => {
+      if (this.#nodes.length > 1 && watch.isSilentFor(retries.silenceMs)) {
+        // It may be the link that is slow, or every node, so the next one gets longer.
+        retries.silenceMs *= 2;
+        leaving.abort(new Error("it has fallen silent"));
+      } else {
+        nextLook = setTimeout(look, LOOK_INTERVAL_MS);
+      }
+    };
+    let nextLook = setTimeout(look, PROBE_AFTER_MS);
     try {
-      const signal = AbortSignal.timeout(retries.atMost(PATIENCE_WITH_A_NODE_MS));
-      const response = await fetch(url, { ...request, headers, signal, redirect: "error" });
+      const response = await fetch(url, { ...request, headers, signal: leaving.signal, redirect: "error" });
       const body = await response.json();
+      watch.heard();
       if (["succeeded", "failed", "pending"].includes(body.state)) return { record: body };
       if (typeof body.error?.code !== "string") throw new Error(`it answered ${response.status}, but is no node`);
       return {
@@ -152,7 +177,47 @@ export class DriftwoodClient {
     } catch (error) {
       const refusal = new RefusedError(0, "unreachable", `${url.origin}: ${error.cause?.message || error.message}`);
       return { refusal, isInDoubt: !NEVER_SENT.includes(error.cause?.code) };
+    } finally {
+      clearTimeout(limit);
+      clearTimeout(nextLook);
     }
+  }
+}
+
+/** Tells a node that is paused or gone from one whose call only takes long: it does not answer for its health either. */
+class NodeWatch {
+  owesAnswer = false;
+  #health;
+  #nextProbeAt = 0;
+  #askedAt = 0;
+  #isProbing = false;
+
+  /** @param {URL} node */
+  constructor(node) {
+    this.#health = new URL("/v1/health", node);
+  }
+
+  heard() {
+    this.owesAnswer = false;
+    this.#nextProbeAt = performance.now() + PROBE_AFTER_MS;
+  }
+
+  /**
+   * Probes it if that is due, and never waits.
+   * @param {number} ms
+   */
+  isSilentFor(ms) {
+    const now = performance.now();
+    if (!this.#isProbing && now >= this.#nextProbeAt) {
+      if (!this.owesAnswer) this.#askedAt = now;
+      this.#isProbing = this.owesAnswer = true;
+      this.#nextProbeAt = now + PROBE_AFTER_MS;
+      fetch(this.#health, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS), redirect: "manual" })
+        .then((response) => response.arrayBuffer())
+        .then(() => this.heard(), () => {})
+        .finally(() => (this.#isProbing = false));
+    }
+    return this.owesAnswer && now - this.#askedAt >= ms;
   }
 }
 
@@ -186,6 +251,8 @@ export class RenditionSigner {
 class RetrySchedule {
   #endsAt;
   #pauseMs = FIRST_PAUSE_MS;
+  /** How long a node may leave a probe unanswered before the call goes to the next. */
+  silenceMs = FIRST_SILENCE_MS;
 
   constructor(timeoutMs) {
     this.#endsAt = performance.now() + timeoutMs;

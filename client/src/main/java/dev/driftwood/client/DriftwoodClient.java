@@ -1,5 +1,6 @@
 package dev.driftwood.client;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -41,6 +42,7 @@ public final class DriftwoodClient {
     private static final Pattern ID = Pattern.compile("(?! |\\.\\.?$)[ -~]{1,256}(?<! )");
 
     private final List<URI> nodes;
+    private final List<NodeWatch> watches;
     private final IntSupplier firstNode;
     private final String token;
     private final HttpClient http;
@@ -69,6 +71,7 @@ public final class DriftwoodClient {
 
     private DriftwoodClient(
             List<URI> nodes,
+            List<NodeWatch> watches,
             IntSupplier firstNode,
             String token,
             HttpClient http,
@@ -78,6 +81,7 @@ public final class DriftwoodClient {
             throw new IllegalArgumentException("name at least one node, or a load balancer");
         }
         this.nodes = List.copyOf(nodes);
+        this.watches = watches;
         this.firstNode = firstNode;
         this.token = token;
         this.http = http;
@@ -89,7 +93,7 @@ public final class DriftwoodClient {
         var http = NodeClient.connections().connectTimeout(Duration.ofSeconds(3));
         int count = nodes.size();
         IntSupplier anyNode = () -> ThreadLocalRandom.current().nextInt(count);
-        return new DriftwoodClient(nodes, anyNode, NodeClient.cleanToken(token), http.build(), USUAL_TIMEOUT, Map.of());
+        return new DriftwoodClient(nodes, nodes.stream().map(NodeWatch::new).toList(), anyNode, NodeClient.cleanToken(token), http.build(), USUAL_TIMEOUT, Map.of());
     }
 
     /** Each call begins at this one of the nodes, and not at a random one. It still resends through the others. */
@@ -98,17 +102,17 @@ public final class DriftwoodClient {
         if (index < 0) {
             throw new IllegalArgumentException(node + " is not one of " + nodes);
         }
-        return new DriftwoodClient(nodes, () -> index, token, http, timeout, callHeaders);
+        return new DriftwoodClient(nodes, watches, () -> index, token, http, timeout, callHeaders);
     }
 
     /** For a cluster whose certificates come from its own authority, or that is behind a proxy. */
     public DriftwoodClient withHttpClient(HttpClient other) {
-        return new DriftwoodClient(nodes, firstNode, token, other, timeout, callHeaders);
+        return new DriftwoodClient(nodes, watches, firstNode, token, other, timeout, callHeaders);
     }
 
     /** @param other how long each call goes on resending and waiting */
     public DriftwoodClient withTimeout(Duration other) {
-        return new DriftwoodClient(nodes, firstNode, token, http, other, callHeaders);
+        return new DriftwoodClient(nodes, watches, firstNode, token, http, other, callHeaders);
     }
 
     /** Its calls give way to those that somebody is waiting for, so they are refused sooner when the cluster is busy. */
@@ -124,7 +128,7 @@ public final class DriftwoodClient {
     private DriftwoodClient withCallHeader(String name, String value) {
         var headers = new HashMap<>(callHeaders);
         headers.put(name, value);
-        return new DriftwoodClient(nodes, firstNode, token, http, timeout, headers);
+        return new DriftwoodClient(nodes, watches, firstNode, token, http, timeout, headers);
     }
 
     /** A new id, which makes the call cheaper if the arguments name an {@code output}. Save it to resend after a crash. */
@@ -189,7 +193,7 @@ public final class DriftwoodClient {
                 .map(text -> isNewId && text.equals(named.get("Prefer")) ? text + ", first-send" : text)
                 .toArray(String[]::new);
         boolean mayBeAccepted = false;
-        int first = firstNode.getAsInt();
+        int first = firstHeardNode(retries);
         for (int node = first; ; node++) {
             RefusedException last;
             Duration retryAfter = Duration.ZERO;
@@ -235,7 +239,7 @@ public final class DriftwoodClient {
     }
 
     private Optional<Invocation> find(String id, RetrySchedule retries) throws RefusedException, InterruptedException {
-        for (int node = firstNode.getAsInt(); ; node++) {
+        for (int node = firstHeardNode(retries); ; node++) {
             RefusedException last;
             try {
                 Reply reply = exchange(
@@ -256,12 +260,33 @@ public final class DriftwoodClient {
         }
     }
 
+    private int firstHeardNode(RetrySchedule retries) {
+        int first = firstNode.getAsInt();
+        return IntStream.range(first, first + nodes.size())
+                .filter(node -> !(watchOf(node).owesAnswer() && watchOf(node).isSilentFor(retries.silence(), http)))
+                .findFirst()
+                .orElse(first);
+    }
+
+    private NodeWatch watchOf(int node) {
+        return watches.get(node % nodes.size());
+    }
+
+    private boolean leaves(int node, RetrySchedule retries) {
+        boolean isSilent = nodes.size() > 1 && watchOf(node).isSilentFor(retries.silence(), http);
+        if (isSilent) {
+            retries.noteSilence();
+        }
+        return isSilent;
+    }
+
     private Reply exchange(
             int node, RetrySchedule retries, String method, String path, BodyPublisher body, String... headers)
             throws IOException, InterruptedException {
         URI url = nodes.get(node % nodes.size());
         Response response = new NodeClient(url, token, retries.atMost(PATIENCE_WITH_A_NODE), http)
-                .exchange(method, path, body, BodyHandlers.ofByteArray(), headers);
+                .exchange(method, path, body, BodyHandlers.ofByteArray(), () -> leaves(node, retries), headers);
+        watchOf(node).heard();
         JsonNode json = JsonText.parse(response.text())
                 .filter(parsed ->
                         parsed.has("state") || parsed.at("/error/code").isTextual())

@@ -2,6 +2,7 @@ package dev.driftwood.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -34,6 +35,9 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration FIRST_LOOK = Duration.ofMillis(250);
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(100);
 
     /** Made on first use, since it costs a thread. */
     private static final class Shared {
@@ -163,7 +167,7 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
     public Response send(
             String method, String target, BodyPublisher body, BodyHandler<byte[]> reader, String... headers) {
         try {
-            return exchange(method, target, body, reader, headers);
+            return exchange(method, target, body, reader, () -> false, headers);
         } catch (IOException e) {
             throw new NoReplyException(url, e);
         } catch (InterruptedException e) {
@@ -172,7 +176,8 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
         }
     }
 
-    Response exchange(String method, String target, BodyPublisher body, BodyHandler<byte[]> reader, String... headers)
+    /** @param isLost is asked now and then while the reply is overdue, and ends the wait for it */
+    Response exchange(String method, String target, BodyPublisher body, BodyHandler<byte[]> reader, BooleanSupplier isLost, String... headers)
             throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(url.resolve(target))
                 .method(method, body)
@@ -182,12 +187,22 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
         }
         // The request's own timeout ends with the headers, and a paused node can stop in the middle of a body.
         var exchange = http.sendAsync(request.build(), reader);
+        long sentAt = System.nanoTime();
         try {
-            return new Response(exchange.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
+            for (long wait = FIRST_LOOK.toNanos(); ; wait = LOOK_INTERVAL.toNanos()) {
+                long left = timeout.toNanos() - (System.nanoTime() - sentAt);
+                try {
+                    return new Response(exchange.get(Math.min(wait, left), TimeUnit.NANOSECONDS));
+                } catch (TimeoutException e) {
+                    if (left <= wait) {
+                        throw new HttpTimeoutException("waited " + timeout.toMillis() + " ms for " + url);
+                    } else if (isLost.getAsBoolean()) {
+                        throw new HttpTimeoutException(url + " has fallen silent");
+                    }
+                }
+            }
         } catch (ExecutionException e) {
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } catch (TimeoutException e) {
-            throw new HttpTimeoutException("waited " + timeout.toMillis() + " ms for " + url);
         } finally {
             exchange.cancel(true);
         }

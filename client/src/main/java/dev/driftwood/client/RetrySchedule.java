@@ -9,7 +9,10 @@ final class RetrySchedule {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
+    private static final Duration FIRST_SILENCE = Duration.ofMillis(400);
+
     private final long endsAt;
+    private Duration silence = FIRST_SILENCE;
     private long pauseNanos = FIRST_PAUSE.toNanos();
 
     RetrySchedule(Duration timeout) {
@@ -26,6 +29,16 @@ final class RetrySchedule {
         }
         TimeUnit.NANOSECONDS.sleep(nanos);
         return true;
+    }
+
+    /** How long a node may leave a probe unanswered before the call goes to the next. */
+    Duration silence() {
+        return silence;
+    }
+
+    /** It may be the link that is slow, or every node, so the next one gets longer. */
+    void noteSilence() {
+        silence = silence.multipliedBy(2);
     }
 
     Duration atMost(Duration time) {

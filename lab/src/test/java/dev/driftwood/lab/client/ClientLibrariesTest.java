@@ -3,6 +3,8 @@ package dev.driftwood.lab.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.ServerSocket;
+import java.net.InetAddress;
 import dev.driftwood.client.DriftwoodClient;
 import dev.driftwood.client.DriftwoodException;
 import dev.driftwood.client.Invocation;
@@ -73,6 +75,25 @@ class ClientLibrariesTest {
                     lines.stream().map(line -> Map.of("key", log, "line", line)).toList();
             assertThat(call(language, List.of(proxy.url(), NOBODY), AMPLE, "append", calls))
                     .hasSameSizeAs(lines)
+                    .allMatch(ending -> ending.startsWith("succeeded "));
+        }
+        assertThat(cluster.client().get(log).text().lines()).containsExactlyInAnyOrderElementsOf(lines);
+    }
+
+    /** A client would wait at a node that is alive for longer than these calls are given in all. */
+    @ParameterizedTest
+    @EnumSource
+    void aCallLeavesANodeThatHasFallenSilent(Language language) throws IOException {
+        String log = "test/beside silence " + language;
+        List<String> lines = IntStream.range(0, 20).mapToObj(n -> "line " + n).toList();
+        try (var paused = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+            var nodes = List.of(
+                    URI.create("http://127.0.0.1:" + paused.getLocalPort()),
+                    cluster.client().url());
+            var calls =
+                    lines.stream().map(line -> Map.of("key", log, "line", line)).toList();
+
+            assertThat(call(language, nodes, Duration.ofSeconds(15), "append", calls))
                     .allMatch(ending -> ending.startsWith("succeeded "));
         }
         assertThat(cluster.client().get(log).text().lines()).containsExactlyInAnyOrderElementsOf(lines);
