@@ -1,6 +1,5 @@
 package dev.driftwood.client;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -93,7 +93,14 @@ public final class DriftwoodClient {
         var http = NodeClient.connections().connectTimeout(Duration.ofSeconds(3));
         int count = nodes.size();
         IntSupplier anyNode = () -> ThreadLocalRandom.current().nextInt(count);
-        return new DriftwoodClient(nodes, nodes.stream().map(NodeWatch::new).toList(), anyNode, NodeClient.cleanToken(token), http.build(), USUAL_TIMEOUT, Map.of());
+        return new DriftwoodClient(
+                nodes,
+                nodes.stream().map(NodeWatch::new).toList(),
+                anyNode,
+                NodeClient.cleanToken(token),
+                http.build(),
+                USUAL_TIMEOUT,
+                Map.of());
     }
 
     /** Each call begins at this one of the nodes, and not at a random one. It still resends through the others. */

@@ -2,7 +2,6 @@ package dev.driftwood.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -20,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /**
  * Talks to one node, for tools that must see its own replies. Applications want {@link DriftwoodClient}, which resends
@@ -177,7 +177,13 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
     }
 
     /** @param isLost is asked now and then while the reply is overdue, and ends the wait for it */
-    Response exchange(String method, String target, BodyPublisher body, BodyHandler<byte[]> reader, BooleanSupplier isLost, String... headers)
+    Response exchange(
+            String method,
+            String target,
+            BodyPublisher body,
+            BodyHandler<byte[]> reader,
+            BooleanSupplier isLost,
+            String... headers)
             throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(url.resolve(target))
                 .method(method, body)

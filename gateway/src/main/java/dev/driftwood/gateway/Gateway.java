@@ -111,7 +111,7 @@ public final class Gateway implements AutoCloseable {
         List<Endpoint> endpoints = Stream.of(
                         new InvocationEndpoints(
                                         node.functions().invocations(),
- node.functions().forwarder(),
+                                        node.functions().forwarder(),
                                         settings.noticeHosts(),
                                         node.functions()::countRefusal)
                                 .endpoints(),

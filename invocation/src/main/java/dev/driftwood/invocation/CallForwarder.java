@@ -63,8 +63,8 @@ public final class CallForwarder {
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
         long arrivedAt = clock.nanos();
         InvocationReply own = invocations.invoke(request, wait);
-        if (!(own instanceof InvocationReply.Refused(Reason reason, _))
-                || reason != Reason.OVERLOADED
+        if (!(own instanceof InvocationReply.Refused refused)
+                || refused.reason() != Reason.OVERLOADED
                 || !transport.isReturning()
                 || !pausedUntil.hasPassed()) {
             return own;
@@ -146,7 +146,9 @@ public final class CallForwarder {
         return ForwardedCall.newBuilder()
                 .setId(request.id())
                 .setCode(request.callersGrants()
-                        .applyTo(Code.newBuilder().setFunction(request.function()).build()))
+                        .applyTo(Code.newBuilder()
+                                .setFunction(request.function())
+                                .build()))
                 .setArguments(request.arguments())
                 .setTraceparent(request.traceparent())
                 .setAccount(request.account())

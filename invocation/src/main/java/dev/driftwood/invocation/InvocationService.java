@@ -1,6 +1,5 @@
 package dev.driftwood.invocation;
 
-import java.util.function.BooleanSupplier;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
@@ -85,6 +84,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Everything about functions on one node, wired together. Make it before the node's groups start. */
@@ -158,8 +158,7 @@ public final class InvocationService implements AutoCloseable {
         heat = cluster.store().heat();
         controller = cluster.admission();
         var functionProfiles = new FunctionProfiles();
-        var peerLoadTable =
-                new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
+        var peerLoadTable = new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
         var homes = new HomeClient(
                 cluster.groups(),
                 settings.retention(),

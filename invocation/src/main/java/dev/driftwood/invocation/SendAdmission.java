@@ -1,6 +1,5 @@
 package dev.driftwood.invocation;
 
-import java.util.function.BooleanSupplier;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.RunSupervisor;
@@ -24,6 +23,7 @@ import dev.driftwood.store.object.StoreException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Decides whether this node takes a send, and makes its request. Nothing has been proposed to a home when it says no. */
 final class SendAdmission {

@@ -34,7 +34,6 @@ import dev.driftwood.store.catalog.Catalog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** One home is healthy, and neither the map's group nor enough of the catalog's mirrors can be reached. */

@@ -96,7 +96,8 @@ final class HealthCheck implements AutoCloseable {
 
     private void awaitKeepingUp() throws InterruptedException {
         Thread.sleep(TRIAL);
-        while (transport.lag().keptUpFor().compareTo(TRIAL) < 0 || functions.forwarder().hasNeededPeersWithin(TRIAL)) {
+        while (transport.lag().keptUpFor().compareTo(TRIAL) < 0
+                || functions.forwarder().hasNeededPeersWithin(TRIAL)) {
             Thread.sleep(POLL);
         }
     }

@@ -1,6 +1,5 @@
 package dev.driftwood.replication;
 
-import dev.driftwood.replication.ratis.ReplicaCatchUp;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
@@ -18,6 +17,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchingPolicy;
 import dev.driftwood.replication.ratis.RecentBacklog;
+import dev.driftwood.replication.ratis.ReplicaCatchUp;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.ratis.patches.RatisPatches;
 import dev.driftwood.replication.replica.CatchUpQueue;

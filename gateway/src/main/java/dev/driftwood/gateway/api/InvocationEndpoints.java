@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.api;
 
-import dev.driftwood.invocation.CallForwarder;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -13,6 +12,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.notice.NoticeHosts;
 import dev.driftwood.gateway.route.AcceptedInputs;
+import dev.driftwood.invocation.CallForwarder;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationReply;
 import dev.driftwood.invocation.InvocationRequest;
@@ -56,7 +56,8 @@ public final class InvocationEndpoints {
     private final Consumer<String> onRefused;
 
     /** @param onRefused is told the function's name whenever a send is refused for overload or an unavailable shard */
-    public InvocationEndpoints(Invocations invocations, CallForwarder forwarder, NoticeHosts receivers, Consumer<String> onRefused) {
+    public InvocationEndpoints(
+            Invocations invocations, CallForwarder forwarder, NoticeHosts receivers, Consumer<String> onRefused) {
         this.receivers = receivers;
         this.onRefused = onRefused;
         this.invocations = invocations;

@@ -33,12 +33,14 @@ import org.slf4j.LoggerFactory;
 
 /** Sends continuations to other nodes, and receives theirs. A receipt comes at once, before the function resumes. */
 public final class ContinuationShipper implements AttemptShipper {
-    private static final Rpc<Luggage, Receipt> SHIP =
-            Rpc.of("attempt.ship", TrafficClass.CONTINUATION, Luggage.parser(), Receipt.parser()).endingWhenLate();
+    private static final Rpc<Luggage, Receipt> SHIP = Rpc.of(
+                    "attempt.ship", TrafficClass.CONTINUATION, Luggage.parser(), Receipt.parser())
+            .endingWhenLate();
 
     /** A large heap travels with the other bulk, so that small continuations do not wait behind it. */
-    private static final Rpc<Luggage, Receipt> SHIP_BULKY =
-            Rpc.of("attempt.ship-bulky", TrafficClass.BULK, Luggage.parser(), Receipt.parser()).endingWhenLate();
+    private static final Rpc<Luggage, Receipt> SHIP_BULKY = Rpc.of(
+                    "attempt.ship-bulky", TrafficClass.BULK, Luggage.parser(), Receipt.parser())
+            .endingWhenLate();
 
     /** A node like this one has no room to receive more, and could only say so after the whole transfer. */
     private static final int BUDGET_OVER_LARGEST = 20;

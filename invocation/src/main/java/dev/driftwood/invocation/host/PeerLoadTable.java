@@ -87,11 +87,7 @@ public final class PeerLoadTable implements ClusterLoadView {
     private final AtomicLong usualWaitNanos = new AtomicLong();
 
     public PeerLoadTable(
-            Transport transport,
-            MapCache maps,
-            PeerSuspicion liveness,
-            ObjectCalls store,
-            WorkerPool cores) {
+            Transport transport, MapCache maps, PeerSuspicion liveness, ObjectCalls store, WorkerPool cores) {
         this.transport = transport;
         this.maps = maps;
         this.liveness = liveness;
@@ -243,8 +239,7 @@ public final class PeerLoadTable implements ClusterLoadView {
     Quote.Builder quote() {
         return Quote.newBuilder()
                 .setShortWaitMicros(cores.waitFor(true).toNanos() / 1000)
-                .setLongWaitMicros(
-                        cores.waitFor(false).toNanos() / 1000)
+                .setLongWaitMicros(cores.waitFor(false).toNanos() / 1000)
                 .setNear(describe(liveness.link(true)))
                 .setFar(describe(liveness.link(false)));
     }

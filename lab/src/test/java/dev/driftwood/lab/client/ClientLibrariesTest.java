@@ -3,8 +3,6 @@ package dev.driftwood.lab.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.ServerSocket;
-import java.net.InetAddress;
 import dev.driftwood.client.DriftwoodClient;
 import dev.driftwood.client.DriftwoodException;
 import dev.driftwood.client.Invocation;
@@ -25,6 +23,8 @@ import dev.driftwood.tooling.Json;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package dev.driftwood.lab.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -22,6 +25,36 @@ class DeposedLeaderTest {
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String KEY = "box/key";
+
+    /** An election timeout may come first on a slow machine, so the leader of the moment is paused until one has not. */
+    @Test
+    void followersThatBothFindTheirLeaderSilentReplaceItWithoutAnElectionTimeout() {
+        LocalCluster cluster = LAB.start(ClusterSpec.of(3, 0));
+        Retrying.untilOk(PATIENCE, () -> cluster.client().createBucket("box"));
+
+        await().atMost(PATIENCE).until(() -> {
+            Retrying.untilOk(PATIENCE, () -> cluster.client().put(KEY, "before"));
+            String leader = cluster.client().replicas(KEY).leader();
+            List<LabNode> paused = cluster.nodes().stream()
+                    .filter(node -> node.name().equals(leader))
+                    .toList();
+            paused.forEach(LabNode::pause);
+            try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+                cluster.nodes().stream()
+                        .filter(node -> !paused.contains(node))
+                        .map(node -> writers.submit(() ->
+                                Retrying.untilOk(PATIENCE, () -> node.client().put(KEY, "during"))))
+                        .toList()
+                        .forEach(write -> assertThat(write).succeedsWithin(PATIENCE));
+            }
+            paused.forEach(LabNode::resume);
+            assertThat(Retrying.untilOk(PATIENCE, () -> cluster.client().get(KEY))
+                            .text())
+                    .isEqualTo("during");
+            return cluster.nodes().stream()
+                    .anyMatch(node -> node.log().lines().anyMatch(line -> line.matches(".*Standing for .* is silent")));
+        });
+    }
 
     /** The read is already in its socket when it wakes, so it meets a node that has had no time to doubt itself. */
     @Test

@@ -1,6 +1,5 @@
 package dev.driftwood.net.transport;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.identity.NodeId;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

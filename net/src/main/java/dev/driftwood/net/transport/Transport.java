@@ -1,7 +1,5 @@
 package dev.driftwood.net.transport;
 
-import java.util.function.Consumer;
-import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.MessageLite;
@@ -23,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -269,7 +269,9 @@ public final class Transport implements AutoCloseable {
 
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isSwamped swamped}, by its own last word. So is one that is returning, and a peer whose link flaps. */
     public boolean isSwamped(NodeId node) {
-        return node.equals(self()) ? lag().isSwamped() || isReturning() : table.of(node).condition() != Condition.WELL;
+        return node.equals(self())
+                ? lag().isSwamped() || isReturning()
+                : table.of(node).condition() != Condition.WELL;
     }
 
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isStarved starved}, by its own last word. */

@@ -351,6 +351,24 @@ class TransportTest {
         }
     }
 
+    /** Silence would end both calls only by closing their connection. */
+    @Test
+    void aCallThatHasAnotherWayEndsOnceItsPeerIsLateWhileOthersGoOnWaiting() throws Exception {
+        try (var link = new Relay(server.address())) {
+            directory.put(server.self(), link.address());
+            client.call(server.self(), BULK_ECHO, HELLO, soon());
+            link.stall();
+            var patient = client.callAsync(server.self(), BULK_ECHO, HELLO, Deadline.after(Duration.ofDays(1)));
+
+            assertThatThrownBy(() -> client.call(
+                            server.self(), BULK_ECHO.endingWhenLate(), HELLO, Deadline.after(Duration.ofDays(1))))
+                    .isInstanceOf(CallFailed.NoReply.class)
+                    .hasMessageContaining("no reply in time");
+
+            assertThat(patient).isNotDone();
+        }
+    }
+
     private double dialledByServer() {
         return serverMeters.get("driftwood.transport.connections").gauge().value();
     }

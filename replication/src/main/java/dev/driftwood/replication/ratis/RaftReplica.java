@@ -143,7 +143,10 @@ public final class RaftReplica implements AutoCloseable {
         soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard, folder.savedMark());
         LogSyncListenerPatch.afterEachSync(division.getRaftLog(), () -> {
             if (info.isLeader()) {
-                applier.catchUp().aimAt(division.getRaftLog().getFlushIndex(), state.applied().getIndex());
+                applier.catchUp()
+                        .aimAt(
+                                division.getRaftLog().getFlushIndex(),
+                                state.applied().getIndex());
                 Thread.startVirtualThread(() -> voteGuard.beginTellingOfOwnLog(followers.roundGap()));
             }
         });
@@ -299,7 +302,8 @@ public final class RaftReplica implements AutoCloseable {
             forks.hear(sender, request.getApplied(), request.getHistory());
             firstNeededByMembers = request.getFirstNeeded();
             leaderIsOverdueAt = Deadline.after(LEADERS_SILENCE);
-            applier.catchUp().aimAt(request.getProgress().getLastIndex(), state.applied().getIndex());
+            applier.catchUp()
+                    .aimAt(request.getProgress().getLastIndex(), state.applied().getIndex());
         }
         return inbound.receive(sender, request, deadline);
     }

@@ -54,7 +54,9 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
                 .await(_ -> false, deadline);
         boolean undisputed = survivors.size() > voters.size() / 2
                 && !survivors.containsKey(leader)
-                && survivors.values().stream().allMatch(status -> status.getTerm() <= term && (cause != Cause.SILENCE || status.getMissesLeader()));
+                && survivors.values().stream()
+                        .allMatch(status ->
+                                status.getTerm() <= term && (cause != Cause.SILENCE || status.getMissesLeader()));
         if (undisputed && heir(survivors).equals(host.self())) {
             log.info("Standing for {}, since {}", replica.group(), cause.description.formatted(leader));
             try {

@@ -221,7 +221,8 @@ public final class LocalReplica implements Replica {
 
     /** Whether its leader has lately neither called it nor answered this node. */
     boolean missesLeader() {
-        return raft.isLeaderOverdue() && raft.leader().filter(host.transport()::isLate).isPresent();
+        return raft.isLeaderOverdue()
+                && raft.leader().filter(host.transport()::isLate).isPresent();
     }
 
     public List<NodeId> votersBehind() {

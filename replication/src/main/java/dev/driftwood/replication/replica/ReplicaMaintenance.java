@@ -277,7 +277,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
         for (LocalReplica replica : replicas.all()) {
             replica.leader().ifPresent(leader -> {
                 if (isDead.computeIfAbsent(leader, _ -> hasClosedPort(leader, map))) {
-                    errand(replica.group(), new FastFailover(host, replica, leader, FastFailover.Cause.CLOSED_PORT)::run);
+                    errand(
+                            replica.group(),
+                            new FastFailover(host, replica, leader, FastFailover.Cause.CLOSED_PORT)::run);
                 } else if (replica.missesLeader() && !mayBeSlow(replica)) {
                     errand(replica.group(), new FastFailover(host, replica, leader, FastFailover.Cause.SILENCE)::run);
                 }

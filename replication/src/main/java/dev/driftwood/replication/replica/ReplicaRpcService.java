@@ -172,7 +172,7 @@ public record ReplicaRpcService(
                 .setLeader(replica.leader().map(NodeId::toString).orElse(""))
                 .setDisk(host.reserve().levelNow())
                 .setMissesLeader(replica.missesLeader())
-.setSound(sound)
+                .setSound(sound)
                 .setRehearsed(rehearsed)
                 .setFitToLead(fit)
                 .setKeepsUp(ambition.keepsUp() && host.transport().ownDisk().isBrisk())

@@ -21,8 +21,9 @@ import java.util.concurrent.CompletableFuture;
  * group, it tells the latest of their terms, which can only count against the leader.
  */
 final class TermExchange {
-    static final Rpc<BarrierRequest, Barrier> RPC =
-            Rpc.of("raft.term", TrafficClass.CONSENSUS, BarrierRequest.parser(), Barrier.parser()).endingWhenLate();
+    static final Rpc<BarrierRequest, Barrier> RPC = Rpc.of(
+                    "raft.term", TrafficClass.CONSENSUS, BarrierRequest.parser(), Barrier.parser())
+            .endingWhenLate();
 
     private final Call call;
 

@@ -32,7 +32,7 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
     public static final Rpc<Request, Reply> QUERY = Rpc.of(
                     "group.query", TrafficClass.CONTROL, Request.parser(), Reply.parser())
             .asQuery()
-.endingWhenLate();
+            .endingWhenLate();
 
     static final Rpc<Request, Reply> RELAY =
             Rpc.of("group.relay", TrafficClass.CONTROL, Request.parser(), Reply.parser());

@@ -71,7 +71,10 @@ final class LeaderSearch {
     }
 
     Optional<NodeId> find(Deadline deadline) {
-        lastKnown().filter(leader -> host.liveness().isSuspect(leader) || host.transport().isLate(leader)).ifPresent(this::doubt);
+        lastKnown()
+                .filter(leader ->
+                        host.liveness().isSuspect(leader) || host.transport().isLate(leader))
+                .ifPresent(this::doubt);
         return lastKnown().or(() -> RequestCoalescer.valueNow(searches.callDetached(group, deadline)));
     }
 

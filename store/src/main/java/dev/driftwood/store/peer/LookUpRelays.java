@@ -32,7 +32,7 @@ public final class LookUpRelays {
     private static final Rpc<Locate, Located> RELAY = Rpc.of(
                     "store.relay-locate", TrafficClass.CONTROL, Locate.parser(), Located.parser())
             .asQuery()
-.endingWhenLate();
+            .endingWhenLate();
 
     private static final int LOOK_UPS_A_SECOND_FOR_A_RELAY = 1000;
 
