@@ -1,0 +1,38 @@
+# A silent node costs about half a second
+
+## The problem
+
+A killed node's port closes, and that cost no late call. With one of five nodes paused at 700 small calls a second, 391 and 443 calls that went to the *other* nodes were late, most by the same 2.6 s.
+That was the patience with a leader: its shards had elected another after 1.3 s, but commands went on waiting. Reads waited a whole second for it. The shipped clients waited 16 s.
+
+## The rule
+
+[The table of peers](3480-one-table-of-peers.md) calls a peer late after 0.5 s without a frame. That moment now has consequences.
+
+- Calls that have another way end: queries, read barriers and continuations (`Rpc.endsWhenLate`). One that is made later keeps its own patience, since it was somebody's last resort.
+- Followers stand, as they do for a closed port, if each finds the leader late and has not been called by it.
+- A command waits for a late leader only until another says that it leads.
+- A client whose reply is overdue asks for the node's health, and resends elsewhere if that goes unanswered for 0.4 s. The wait doubles with each node that it leaves, so a slow link ends no call.
+
+None of this bears on safety: an election is an ordinary one, and each of these calls could always fail in doubt.
+
+| Option | Why not |
+|---|---|
+| Standing once the leader is unresponsive | That takes 1.5 s, which is longer than the election timeout |
+| Standing on one follower's word | One bad link would move the lead to and fro |
+| Ending every call to a late peer | A command to a leader that is only collecting garbage would be left in doubt |
+| A shorter election timeout | Heartbeats wait for threads, and a follower that is the spare is called only every 0.42 s |
+
+## The figures
+
+Late calls that went to the other nodes, in two runs each. A fifth of the load is 140 calls a second.
+
+| Before | After, on nodes that were still compiling |
+|---|---|
+| 443, 391 | 199, 72 |
+
+Among 23 nodes, 1% of ten seconds is 2.3 s of one node's calls. These were 3.2 and 2.8 s, and are 1.4 and 0.5 s. The load's own client does not leave a paused node, so about 300 calls waited there in every run.
+
+## What it costs
+
+A leader that is stopped for over half a second loses its lead, where it had about one second. A group that relies on swamped or returning nodes keeps its longer timeout.
