@@ -143,8 +143,10 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2061](2061-least-slack-first.md) | The cores go to the call with the least slack | |
 | [2062](2062-what-is-left-of-a-calls-cost.md) | What is left of a call's cost | |
 | [3450](3450-a-crash-is-reported-afterwards.md) | A crash is reported afterwards, and no run is logged before: built, and taken out | |
-| [3451](3451-a-slow-call-speaks-once.md) | A slow call speaks once, and the gateway still proposes: built, and taken out | |
-| [3452](3452-an-answer-after-two-entries.md) | A plain key is answered after two log entries: built, and taken out | |
+| [3451](3451-a-slow-call-speaks-once.md) | A slow call speaks once, and the gateway still proposes | |
+| [3452](3452-an-answer-after-two-entries.md) | A plain key is answered after two log entries | |
+| [3650](3650-holders-remember-an-early-run.md) | Two holders remember an early run | |
+| [3651](3651-finish-rides-along.md) | Finish rides with home's next entry | |
 
 ## The store
 

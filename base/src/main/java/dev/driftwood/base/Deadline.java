@@ -1,6 +1,7 @@
 package dev.driftwood.base;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A moment on a clock after which a caller stops waiting. Between nodes, send what remains. */
@@ -58,6 +59,16 @@ public record Deadline(MonotonicClock clock, long nanoTime) {
             return false;
         }
         return !hasPassed();
+    }
+
+    /** Returns whether the future is done. It gives up at this deadline, or if the thread is interrupted. */
+    public boolean awaitDone(CompletableFuture<?> future) {
+        try {
+            clock.sleepUntilDone(future, remaining());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return future.isDone();
     }
 
     /** Polls until the condition holds or this deadline passes. For rare waits, such as those of a node that is stopping. */

@@ -5,8 +5,8 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.ForwardedCall;
 import dev.driftwood.invocation.wire.ForwardedReply;
@@ -100,7 +100,7 @@ public final class CallForwarder {
                 return Optional.empty();
             }
             forwardedAt = clock.nanos();
-            Deadline deadline = Deadline.after(clock, wait.plus(PendingSubmission.TIME_TO_ACCEPT));
+            Deadline deadline = Deadline.after(clock, wait.plus(AcceptanceTimes.TIME_TO_ACCEPT));
             return Optional.of(replyOf(transport.call(peer, FORWARD, pack(request, wait), deadline), request.id()));
         } catch (CallFailed e) {
             return e.mayHaveRun()

@@ -16,6 +16,7 @@ import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.home.EarlyRunKeeper;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationRecovery;
@@ -33,6 +34,7 @@ import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
+import dev.driftwood.invocation.host.EarlyRunService;
 import dev.driftwood.invocation.host.ForkTaskRouter;
 import dev.driftwood.invocation.host.HomeRecoverySupervisor;
 import dev.driftwood.invocation.host.InvocationAdmission;
@@ -40,6 +42,7 @@ import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.RankClockGossip;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -159,15 +162,24 @@ public final class InvocationService implements AutoCloseable {
         controller = cluster.admission();
         var functionProfiles = new FunctionProfiles();
         var peerLoadTable = new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
+        var earlyRuns = new EarlyRunService(transport, cluster.maps(), clock);
         var homes = new HomeClient(
                 cluster.groups(),
                 settings.retention(),
                 key -> cluster.maps().current().shardFor(key),
-                memory);
+                memory,
+                clock,
+                earlyRuns);
+        var keeper = new EarlyRunKeeper(
+                homes,
+                key -> cluster.groups().replica(cluster.maps().current().shardFor(key)),
+                Thread::startVirtualThread);
+        earlyRuns.serve(keeper);
         breaker = new ShardCircuitBreaker(
                 new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var claims = new EarlyAttemptClaimService(transport, homes);
+        var sends = new WaitingSends(homes, memory, clock, Thread::startVirtualThread);
+        var claims = new EarlyAttemptClaimService(transport, sends);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
@@ -175,9 +187,10 @@ public final class InvocationService implements AutoCloseable {
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
-        var completionNotifier = new CompletionNotifier(transport, memory, ended -> {
+        var completionNotifier = new CompletionNotifier(transport, ended -> {
             admission.learnFrom(ended);
             statistics.countEnded(ended);
+            sends.deliver(ended);
         });
         tracing = Tracing.of(settings.tracing(), transport.self().name());
         Consumer<Entry> announce = ended -> {
@@ -194,7 +207,8 @@ public final class InvocationService implements AutoCloseable {
                 cluster.store(),
                 breaker,
                 clock,
-                () -> ThreadLocalRandom.current().nextLong());
+                () -> ThreadLocalRandom.current().nextLong(),
+                Thread::startVirtualThread);
 
         functions = new FunctionService(
                 settings,
@@ -268,8 +282,7 @@ public final class InvocationService implements AutoCloseable {
                         homes,
                         breaker,
                         host,
-                        claims,
-                        completionNotifier,
+                        sends,
                         statistics,
                         tracing,
                         new SpeculationBudget(),
@@ -290,6 +303,7 @@ public final class InvocationService implements AutoCloseable {
         localHomes = new HomeRecoverySupervisor(
                 cluster.groups(),
                 transport,
+                keeper,
                 new InvocationRecovery.Surroundings(
                         homes,
                         new RoundRecovery(homes, cluster.store().commits(), clock),

@@ -2,8 +2,10 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InvocationReply.Reason;
+import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
@@ -28,6 +30,7 @@ public final class Invocations {
     private final HomeClient homes;
     private final ShardCircuitBreaker breaker;
     private final InvocationIdGenerator newIds;
+    private final EarlyAnswers earlyAnswers;
     private final UnaryOperator<Entry> audit;
 
     /** @param audit corrects an entry whose writes a revival has lost */
@@ -36,6 +39,7 @@ public final class Invocations {
         this.admission = admission;
         this.submitter = submitter;
         homes = submitter.homes();
+        earlyAnswers = new EarlyAnswers(homes, submitter.clock());
         breaker = submitter.breaker();
         newIds = new InvocationIdGenerator(breaker);
     }
@@ -86,7 +90,7 @@ public final class Invocations {
      * @throws StoreException if a revived shard does not say whether it has the writes
      */
     public Optional<InvocationRecord> find(String id) throws HomeUnreachable {
-        return homes.find(id).map(audit).map(InvocationRecord::of);
+        return findSettled(id).map(audit).map(InvocationRecord::of);
     }
 
     /** Waits for each home to list its calls that revivals have cost writes or a record. Returns those that have yet to. */
@@ -104,8 +108,13 @@ public final class Invocations {
     }
 
     private InvocationReply submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
+        Deadline timeToReply = Deadline.after(submitter.clock(), InvocationDeadline.PROMISED_ANSWER);
         return switch (submitter.submit(permit, wait)) {
-            case Submitter.Result.Recorded(var entry) -> replyWith(entry);
+            case Submitter.Result.Recorded(var entry) ->
+                replyWith(
+                        entry.getRequest().getSeed() == permit.request().getSeed()
+                                ? entry
+                                : earlyAnswers.settled(entry, timeToReply.remaining()));
             case Submitter.Result.Denied(var why) -> refuse(Reason.CONFLICT, why);
             case Submitter.Result.Withdrawn(var obstacle) -> {
                 SendAdmission.Rejected rejected = admission.rejectFor(permit.request(), obstacle);
@@ -116,9 +125,16 @@ public final class Invocations {
 
     private Optional<InvocationReply> joinEarlierSend(InvocationRequest request) throws HomeUnreachable {
         var digest = RequestDigests.ofRequest(request.function(), request.arguments());
-        return homes.find(request.id())
+        return findSettled(request.id())
                 .filter(entry -> entry.getRequestDigest().equals(digest))
                 .map(this::replyWith);
+    }
+
+    private Optional<Entry> findSettled(String id) throws HomeUnreachable {
+        Optional<Entry> found = homes.find(id);
+        return found.isPresent()
+                ? Optional.of(earlyAnswers.settled(found.get(), InvocationDeadline.CALL_PATIENCE))
+                : found;
     }
 
     private InvocationReply replyWith(Entry entry) {

@@ -2,21 +2,21 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.home.SecondSends;
-import dev.driftwood.invocation.host.AttemptExecutor;
-import dev.driftwood.invocation.host.CompletionNotifier;
-import dev.driftwood.invocation.host.EarlyAttemptClaimService;
+import dev.driftwood.invocation.host.GatewayNode;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -28,9 +28,8 @@ import java.util.List;
 record Submitter(
         HomeClient homes,
         ShardCircuitBreaker breaker,
-        AttemptExecutor host,
-        EarlyAttemptClaimService claims,
-        CompletionNotifier endings,
+        GatewayNode host,
+        WaitingSends sends,
         InvocationStatistics statistics,
         Tracing tracing,
         SpeculationBudget speculation,
@@ -41,11 +40,8 @@ record Submitter(
 
     private static final Duration ASK_INTERVAL = Duration.ofSeconds(1);
 
-    /**
-     * An early attempt has claimed its acceptance by this time, because its first report is due. One that has not ended by
-     * then is slow or lost, and a hedge may still be on time.
-     */
-    private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
+    /** An attempt that has not ended by then is slow or lost, and a hedge may still be on time. */
+    private static final Duration HEDGE_AFTER = Duration.ofMillis(600);
 
     /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
     private static final int LAGS_IN_PATIENCE = 8;
@@ -66,17 +62,17 @@ record Submitter(
         Request request = permit.request();
         var send =
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
-        try (CompletionNotifier.Waiter waiter = endings.expect(request);
-                var _ = claims.expect(send)) {
+        try (WaitingSends.Waiter waiter = sends.expect(send)) {
             boolean startsEarly = startsEarly(permit, send, wait);
             Deadline overdueAt =
-                    Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+                    Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
             if (startsEarly) {
-                startThenAccept(send, wait, overdueAt);
+                boolean mayAwaitCommit = mayAwaitCommit(request, wait);
+                send.runThenAccept(host, mayAwaitCommit, overdueAt, () -> hedge(send, mayAwaitCommit));
             } else if (permit.knownObstacle().isPresent()) {
                 send.withdraw(permit.knownObstacle().get());
             } else {
-                send.acceptFirst().ifPresent(granted -> host.start(granted, InvocationDeadline.GIVE_UP_AFTER));
+                send.acceptThenRun(host);
             }
             Verdict verdict = send.verdict();
             if (!verdict.hasEntry()) {
@@ -90,10 +86,10 @@ record Submitter(
             }
             Deadline deadline = Deadline.after(clock, send.timeToWait(wait));
             if (PendingSubmission.isRunnable(verdict)
-                    && !send.wasDeferred()
+                    && !overdueAt.hasPassed()
                     && overdueAt.remaining().compareTo(wait) < 0
-                    && !waiter.hasEndedBy(overdueAt)) {
-                hedge(request);
+                    && waiter.await(overdueAt).isEmpty()) {
+                hedge(send, false);
             }
             Entry entry = await(verdict, waiter, deadline);
             learnFrom(verdict, entry);
@@ -131,7 +127,7 @@ record Submitter(
     }
 
     private static boolean waitsForTheEnd(Duration wait) {
-        return wait.compareTo(CLAIM_PATIENCE) > 0;
+        return wait.compareTo(HEDGE_AFTER) > 0;
     }
 
     /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
@@ -152,22 +148,11 @@ record Submitter(
         return host.isCrowdedBy(code) || host.hasRivals(code);
     }
 
-    private void startThenAccept(PendingSubmission send, Duration wait, Deadline overdueAt) throws HomeUnreachable {
-        // A client that does not wait may have to act before its function can end, so only a crowd delays its reply.
-        if (!waitsForTheEnd(wait) && !host.hasRivals(send.request().getCode().getHash())) {
-            send.acceptWithoutAwaitingCommit();
-        }
-        host.startEarly(send.request(), send.age());
-        while (!send.awaitClaim(overdueAt)) {
-            boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());
-            boolean mayBeLost = !isHeldBack && !send.wasDeferred();
-            if (Thread.currentThread().isInterrupted() || !(isHeldBack ? send.deferOrRefuse() : send.deferUnheard())) {
-                var _ = send.acceptFirst();
-                return;
-            } else if (mayBeLost) {
-                hedge(send.request());
-            }
-        }
+    /** A client that hardly waits may have to act before its function can end, so only rivals for its keys delay its reply. */
+    private boolean mayAwaitCommit(Request request, Duration wait) {
+        return wait.compareTo(AcceptanceTimes.ASK_AT) >= 0
+                || request.hasOrigin()
+                || host.hasRivals(request.getCode().getHash());
     }
 
     /**
@@ -175,25 +160,33 @@ record Submitter(
      * one of them commit, as with any two attempts. A hedge is background work: when the cluster is busy,
      * attempts are slow because they queue, and doubling them would only lengthen the queue.
      */
-    private void hedge(Request request) {
+    private void hedge(PendingSubmission send, boolean mayAwaitCommit) {
+        Request request = send.request();
         String code = request.getCode().getHash();
         Duration cpu = host.usualCpu(code);
-        if (cpu.isPositive() && host.admitBackground(code) && speculation.tryHedge(cpu)) {
-            host.startHedge(request);
+        if (cpu.isPositive()
+                && !isHeldBack(request)
+                && host.admitBackground(code)
+                && speculation.tryHedge(cpu)
+                && send.prepareHedge()) {
+            host.startHedge(
+                    request,
+                    send.age(),
+                    PackedEarlyStart.newBuilder()
+                            .setMayAwaitCommit(mayAwaitCommit)
+                            .build());
         }
     }
 
-    private Entry await(Verdict accepted, CompletionNotifier.Waiter waiter, Deadline deadline) {
+    private Entry await(Verdict accepted, WaitingSends.Waiter waiter, Deadline deadline) {
         Entry entry = accepted.getEntry();
         Duration interval = accepted.getGranted() ? ASK_INTERVAL : FIRST_ASK_WHEN_JOINED;
-        try {
-            while (!entry.hasEnding() && !deadline.hasPassed()) {
-                Entry known = entry;
-                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known, deadline));
-                interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+        while (!entry.hasEnding()
+                && !deadline.hasPassed()
+                && !Thread.currentThread().isInterrupted()) {
+            Entry known = entry;
+            entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known, deadline));
+            interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
         }
         return entry;
     }

@@ -16,10 +16,10 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
-import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.RankClock;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -133,7 +133,8 @@ class CrowdedGatewayTest {
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
                 meters);
-        var claims = new EarlyAttemptClaimService(transport, homes);
+        var sends = new WaitingSends(homes, new Budget("endings", 1 << 20), clock, Runnable::run);
+        var claims = new EarlyAttemptClaimService(transport, sends);
         var sharing = new PrefixSharing(false, 0, transport, null, meters);
         var attemptHeartbeats = new AttemptHeartbeats(transport, null, claims, null, pool);
         var host =
@@ -145,8 +146,7 @@ class CrowdedGatewayTest {
                 homes,
                 LookUps.breakerOfOneHealthyShard(),
                 host,
-                claims,
-                new CompletionNotifier(transport, new Budget("endings", 1 << 20), _ -> {}),
+                sends,
                 null,
                 Tracing.OFF,
                 new SpeculationBudget(),
@@ -164,7 +164,7 @@ class CrowdedGatewayTest {
                         LoneTransport.SELF,
                         null,
                         submitter.breaker(),
-                        submitter.host(),
+                        (AttemptExecutor) submitter.host(),
                         memory,
                         Tracing.OFF,
                         () -> false,

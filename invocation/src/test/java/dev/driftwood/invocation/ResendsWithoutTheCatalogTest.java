@@ -13,7 +13,6 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
@@ -87,17 +86,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         () -> false,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
-                new Submitter(
-                        homes,
-                        breaker,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        new SpeculationBudget(),
-                        new SecondSends(homes, clock),
-                        clock),
+                new Submitter(homes, breaker, null, null, null, null, new SpeculationBudget(), null, clock),
                 entry -> entry);
         return invocations.invoke(
                 new InvocationRequest(id, "count", "{}", Grants.of(Code.getDefaultInstance())), Duration.ZERO);

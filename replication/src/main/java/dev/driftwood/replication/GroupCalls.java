@@ -17,6 +17,9 @@ public interface GroupCalls {
      */
     Duration TIME_TO_OUTLAST_A_RESTART = Duration.ofMinutes(1);
 
+    /** How long {@link #proposeAlong} waits for another command. */
+    Duration LONGEST_WAIT_FOR_AN_ENTRY = Duration.ofMillis(400);
+
     /**
      * Commits a command on a majority, and returns what the machine made of it. It follows redirects and waits out
      * elections, but never sends a command again once it may have reached a log.
@@ -26,6 +29,12 @@ public interface GroupCalls {
      */
     ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown;
+
+    /** As {@link #propose}, for a command that nobody waits for. It takes an entry of its own only if no other comes in time. */
+    default ByteString proposeAlong(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied, OutcomeUnknown {
+        return propose(to, machine, command, deadline);
+    }
 
     /** How long the key's shard should be expected to take for a command, by this node's latest. Never blocks. */
     default Duration commandTime(KeyHash key) {

@@ -230,10 +230,23 @@ public final class RatisGroups implements Groups, AutoCloseable {
     @Override
     public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
-        if (command.size() > MAX_COMMAND_BYTES) {
-            throw new NotApplied("A command has at most " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
+        return propose(to, command(machine, command), deadline);
+    }
+
+    @Override
+    public ByteString proposeAlong(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied, OutcomeUnknown {
+        return propose(
+                to, command(machine, command).toBuilder().setRidesAlong(true).build(), deadline);
+    }
+
+    private ByteString propose(GroupRecipient to, Command command, Deadline deadline)
+            throws NotApplied, OutcomeUnknown {
+        int bytes = command.getBody().size();
+        if (bytes > MAX_COMMAND_BYTES) {
+            throw new NotApplied("A command has at most " + MAX_COMMAND_BYTES + " bytes, not " + bytes);
         }
-        return router.propose(to, command(machine, command), deadline);
+        return router.propose(to, command, deadline);
     }
 
     @Override

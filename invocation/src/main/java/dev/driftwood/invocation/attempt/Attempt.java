@@ -19,8 +19,10 @@ import dev.driftwood.invocation.tracing.PhaseTimes;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.EarlierOutputs;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
@@ -58,6 +60,7 @@ public final class Attempt implements CommittingAttempt {
     private final PhaseTimes times;
     private volatile @Nullable InvocationNumber number;
     private volatile @Nullable InvocationDeadline deadline;
+    private volatile EarlyStart earlyStart;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
@@ -69,7 +72,9 @@ public final class Attempt implements CommittingAttempt {
     private Optional<String> fallbackReason = Optional.empty();
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
+    private Optional<Consumer<Entry>> announcer = Optional.empty();
     private Consumer<String> longWaits = _ -> {};
+    private Runnable logRun = () -> {};
     private @Nullable GuestMemoryLease lodger;
     private long paidOverlayBytes;
 
@@ -78,6 +83,7 @@ public final class Attempt implements CommittingAttempt {
         this.overlay = new Overlay(overlay, request.getTimeMillis());
         this.journey = journey;
         times = new PhaseTimes(journey.clock(), PhaseTimes.Phase.ARRIVAL);
+        earlyStart = new EarlyStart(journey, PackedEarlyStart.getDefaultInstance());
         if (number != null) {
             acceptedAs(number);
         }
@@ -104,6 +110,14 @@ public final class Attempt implements CommittingAttempt {
                 AttemptTrace.begin(here, request.getCode().getHash()));
     }
 
+    /** For a send that arrived so long ago. */
+    public static Attempt beginEarly(Request request, AttemptTrace.Stop here, Duration age, PackedEarlyStart terms) {
+        Attempt attempt = beginEarly(request, here);
+        attempt.journey.wasAdmittedAfter(age);
+        attempt.earlyStart = new EarlyStart(attempt.journey, terms);
+        return attempt;
+    }
+
     public static Attempt unpack(Luggage luggage, int continuationBytes, AttemptTrace.Stop here) {
         var attempt = new Attempt(
                 luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
@@ -113,6 +127,7 @@ public final class Attempt implements CommittingAttempt {
         if (luggage.hasLeading()) {
             attempt.lead(luggage.getLeading().toBuilder());
         }
+        attempt.earlyStart = new EarlyStart(attempt.journey, luggage.getEarlyStart());
         attempt.reused = luggage.getReused();
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.earlierOutputs = luggage.getEarlierOutputs();
@@ -135,6 +150,7 @@ public final class Attempt implements CommittingAttempt {
                 .setOverlay(overlay.pack())
                 .setTurns(turns.pack())
                 .setIsRetry(isRetry)
+                .setEarlyStart(earlyStart.pack())
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
@@ -231,6 +247,21 @@ public final class Attempt implements CommittingAttempt {
 
     void noteLongWaitFor(String key) {
         longWaits.accept(key);
+    }
+
+    void logItsRunBy(Runnable logger) {
+        logRun = logger;
+    }
+
+    /**
+     * Call it before the run goes on at two nodes at once, since it could then kill all those that remember it.
+     *
+     * It throws the exception of an unavailable store if home does not answer.
+     */
+    public void beforeCopying() {
+        if (!isAccepted() && earlyStart.takeNoteInMemory()) {
+            logRun.run();
+        }
     }
 
     void stopAtSilence() {
@@ -338,9 +369,27 @@ public final class Attempt implements CommittingAttempt {
         return number != null;
     }
 
-    /** Whether its send can still be refused, as far as it knows. */
-    boolean mayBeRefused() {
-        return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted());
+    @Override
+    public boolean mayBeRefused() {
+        return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted() && !earlyStart.isAdmitted());
+    }
+
+    /** Call it before the attempt runs. */
+    public void announceThrough(Consumer<Entry> gateway) {
+        announcer = Optional.of(gateway);
+    }
+
+    /** The record of a call that has a notice keeps the arguments, which an attempt may have left behind. */
+    @Override
+    public Optional<Consumer<Entry>> waitingClient() {
+        return announcer.filter(_ -> earlyStart.mayAwaitCommit()
+                && !request.hasOrigin()
+                && request.getNotify().isEmpty());
+    }
+
+    /** It matters only until the attempt is accepted. */
+    public EarlyStart earlyStart() {
+        return earlyStart;
     }
 
     @Override

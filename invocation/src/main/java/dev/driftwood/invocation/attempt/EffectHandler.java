@@ -118,6 +118,7 @@ public record EffectHandler(
             return Optional.empty();
         }
         attempt.reportLongWaitsTo(key -> committer.noteLongWait(attempt, key));
+        attempt.logItsRunBy(() -> committer.coordinator().logEarlyRun(attempt));
         try {
             CommitOutcome decision = runOnce(attempt, first);
             while (decision instanceof CommitOutcome.Conflict) {

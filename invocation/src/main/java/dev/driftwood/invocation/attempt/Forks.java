@@ -27,6 +27,7 @@ public record Forks(TaskRunner runner) {
             TaskOrder order = attempt.task().get();
             return new EffectAnswer.Task(order.getIndex(), Duration.ofNanos(order.getCpuLimitNanos()));
         }
+        attempt.beforeCopying();
         Limits limits = Functions.limitsOf(attempt.request().getCode());
         Duration realCpu = rest.cpuLeft().map(rest.usage().cpu()::plus).orElse(limits.cpu());
         try (TaskRunner.Copies copies = runner.copy(attempt, rest)

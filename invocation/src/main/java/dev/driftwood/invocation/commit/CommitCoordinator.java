@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
@@ -66,8 +67,9 @@ public final class CommitCoordinator {
             ObjectCalls store,
             ShardCircuitBreaker breaker,
             MonotonicClock clock,
-            LongSupplier nonces) {
-        steps = new HomeSteps(homes, gateways);
+            LongSupplier nonces,
+            Executor background) {
+        steps = new HomeSteps(homes, gateways, background);
         this.store = store;
         this.breaker = breaker;
         this.clock = clock;
@@ -124,6 +126,15 @@ public final class CommitCoordinator {
         var _ = steps.homes().propose(attempt.number(), Command.newBuilder().setContestedKey(key.toString()));
     }
 
+    /** @throws StoreException if home does not answer */
+    public void logEarlyRun(CommittingAttempt attempt) {
+        try {
+            steps.homes().logEarlyRun(attempt.request(), InvocationDeadline.CALL_PATIENCE);
+        } catch (HomeUnreachable e) {
+            throw new StoreException.Unavailable(String.valueOf(e.getMessage()), e);
+        }
+    }
+
     /** The request with its arguments, which an attempt leaves behind when it moves. It is empty if the attempt should stop. */
     public Optional<Request> requestOf(CommittingAttempt attempt) throws HomeUnreachable {
         return steps.wholeRequestOf(attempt);
@@ -134,7 +145,7 @@ public final class CommitCoordinator {
         Duration patience = InvocationDeadline.CALL_PATIENCE.plusSeconds(bytesOf(changes) / SLOWEST_BYTES_A_SECOND);
         PreparedChanges prepared = store.commits().prepare(changes, Deadline.after(clock, patience));
         Optional<CommitAdmission.Permit> permit =
-                admission.admit(prepared.shards(), changes.changes().size(), attempt.isAccepted());
+                admission.admit(prepared.shards(), changes.changes().size(), !attempt.mayBeRefused());
         if (permit.isEmpty()) {
             return stop(attempt, HELD_BACK);
         }
@@ -170,7 +181,7 @@ public final class CommitCoordinator {
 
     private CommitOutcome inItsTurn(CommittingAttempt attempt, Ending ending, Commit commit) throws HomeUnreachable {
         int bytes = ending.getSerializedSize();
-        Optional<CommitAdmission.Permit> permit = admission.admitEnding(bytes, attempt.isAccepted());
+        Optional<CommitAdmission.Permit> permit = admission.admitEnding(bytes, !attempt.mayBeRefused());
         if (permit.isEmpty()) {
             return stop(attempt, HELD_BACK);
         }

@@ -6,33 +6,54 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 
 /** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
-record HomeSteps(HomeClient homes, WaitingGateways gateways) {
+record HomeSteps(HomeClient homes, WaitingGateways gateways, Executor background) {
     /** Room for an output that is kept in the log. Every resend of an id makes a claim, though only one is accepted. */
     private static final int MAX_CLAIMED_BYTES = ObjectMachine.MAX_INLINE_BYTES + (8 << 10);
 
     Verdict end(CommittingAttempt attempt, Command.End ending) throws HomeUnreachable {
-        Command.End end = ending.toBuilder()
-                .setIsUrgent(attempt.holdsTurn() || attempt.isNearlyDue())
-                .build();
+        Command.End end = ending.toBuilder().setIsUrgent(isUrgent(attempt)).build();
         return take(
                 attempt,
                 FirstStep.newBuilder().setEnd(end),
                 Command.newBuilder().setEnd(end));
     }
 
-    Verdict plan(CommittingAttempt attempt, Command.Plan plan) throws HomeUnreachable {
+    Verdict plan(CommittingAttempt attempt, Command.Plan round) throws HomeUnreachable {
+        Command.Plan plan = round.toBuilder().setIsUrgent(isUrgent(attempt)).build();
         return take(
                 attempt,
                 FirstStep.newBuilder().setPlan(plan),
                 Command.newBuilder().setPlan(plan));
+    }
+
+    /**
+     * For a round whose client has been answered. Its attempt ends at once, unless its ending needs its permit, or home is so slow that
+     * it would take the attempt's silence for a loss.
+     */
+    void finishAnswered(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
+            throws HomeUnreachable {
+        if (planned.getEnding().getSerializedSize() > CommitAdmission.SMALL_ENDING_BYTES
+                || homes.commandTime(List.of(round.home())).compareTo(GroupCalls.LONGEST_WAIT_FOR_AN_ENTRY) > 0) {
+            var _ = homes.finish(round, planned, writes);
+            return;
+        }
+        background.execute(() -> homes.finishAlong(round, planned, writes));
     }
 
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
@@ -50,9 +71,9 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
             Optional<Acceptance> answer = gateways.claim(
                     request, FirstStep.newBuilder().setRunsAgain(true).build());
             if (answer.filter(Acceptance::hasNumber).isEmpty()) {
-                return answer.filter(Acceptance::getIsDeferred)
-                        .map(deferred -> request.toBuilder()
-                                .setArguments(deferred.getArguments())
+                return answer.filter(Acceptance::getIsOpen)
+                        .map(open -> request.toBuilder()
+                                .setArguments(open.getArguments())
                                 .build());
             }
             attempt.acceptedAs(InvocationNumber.of(answer.orElseThrow().getNumber()));
@@ -69,6 +90,10 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
         return verdict.getGranted()
                 ? new CommitOutcome.Ended(Optional.empty())
                 : new CommitOutcome.Stopped("its send was not accepted, or another attempt is committing");
+    }
+
+    private static boolean isUrgent(CommittingAttempt attempt) {
+        return attempt.holdsTurn() || attempt.isNearlyDue();
     }
 
     private Verdict take(CommittingAttempt attempt, FirstStep.Builder asFirst, Command.Builder asCommand)

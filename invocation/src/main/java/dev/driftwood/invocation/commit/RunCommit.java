@@ -5,6 +5,7 @@ import static dev.driftwood.invocation.home.InvocationDeadline.COMMANDS_OF_A_ROU
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
@@ -165,6 +166,7 @@ record RunCommit(
                 .addAllKeys(listed.stream().map(RunCommit::planned).toList())
                 .setDecidingKey(listed.stream().map(Change::name).toList().indexOf(deciding))
                 .setEnding(ending)
+                .setIsAnsweredAtWrite(!needsRows() && attempt.waitingClient().isPresent())
                 .build();
         Verdict plan = plan(direct);
         if (!plan.getGranted()) {
@@ -181,12 +183,26 @@ record RunCommit(
                 throw full;
             }
             result = new CommitResult.Applied(written.get());
+        } catch (StoreException silence) {
+            if (direct.getIsAnsweredAtWrite()) {
+                new EarlyAnswers(steps.homes(), clock).renounce(attempt.number(), round.number());
+            }
+            throw silence;
         }
-        if (result instanceof CommitResult.Applied(var writes)) {
+        if (!(result instanceof CommitResult.Applied(var writes))) {
+            abort(round, contestedKeyOf(result));
+            return afterRefusal(result);
+        }
+        // A write that made no version is left to home, which knows what that means.
+        WriteResult.Written write = writes.get(deciding);
+        if (!direct.getIsAnsweredAtWrite() || write == null || write.version() == 0) {
             return finish(round, direct, writes);
         }
-        abort(round, contestedKeyOf(result));
-        return afterRefusal(result);
+        attempt.waitingClient()
+                .orElseThrow()
+                .accept(EarlyAnswers.outcomeOf(attempt.number(), attempt.request(), plan, direct, write));
+        steps.finishAnswered(round, direct, writes);
+        return Optional.of(new CommitOutcome.Ended(Optional.empty()));
     }
 
     /** Unless it has applied the deciding write, that write is barred when this returns. */
@@ -202,7 +218,7 @@ record RunCommit(
             abort(round, Optional.empty());
             throw silence;
         }
-        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeFor(COMMANDS_OF_A_ROUND))) {
+        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeToDecide())) {
             return changes.inLine().isPresent()
                     ? prepared.commitInLine(round, plan.getMark(), eachWhileHeard())
                     : prepared.commitOne(round, plan.getMark(), eachWhileHeard());
@@ -252,7 +268,7 @@ record RunCommit(
             abort(round, contestedKeyOf(result));
             return afterRefusal(result);
         }
-        if (!hasTimeFor(COMMANDS_OF_A_ROUND)) {
+        if (!hasTimeToDecide()) {
             abort(round, Optional.empty());
             return Optional.empty();
         }
@@ -392,6 +408,11 @@ record RunCommit(
 
     private boolean hasTimeFor(int commands) {
         return callsDeadline().leavesTimeFor(commands, steps.homes().commandTime(shards()));
+    }
+
+    private boolean hasTimeToDecide() {
+        return callsDeadline()
+                .leavesTimeToEndWith(COMMANDS_OF_A_ROUND, steps.homes().commandTime(shards()));
     }
 
     private InvocationDeadline callsDeadline() {

@@ -5,8 +5,8 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.AwaitedVersions;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class CodeCollector {
-    static final Duration GRACE = PendingSubmission.TIME_TO_ACCEPT.multipliedBy(2);
+    static final Duration GRACE = AcceptanceTimes.TIME_TO_ACCEPT.multipliedBy(2);
     /** For what a deployment may still need: the module that it waits for, and the record of a deletion that overtook it. */
     static final Duration GRACE_FOR_DEPLOYMENTS = Deployment.TIME_LIMIT.multipliedBy(2);
 

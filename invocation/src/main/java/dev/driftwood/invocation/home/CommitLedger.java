@@ -50,6 +50,7 @@ import java.util.stream.Stream;
  *   <li><b>A direct round takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
  *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it. An append that has a place
  *       in its key's line always decides its round in this way, and so may the least of a few outputs. The other keys are staged first, and applied before Finish.
+ *   <li><b>The outcome of a round of one key is fixed by its write,</b> so its client need not wait for Finish. See {@link EarlyAnswers}.
  *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a round may have
  *       taken effect, and a repeat finds the entry ended. Every failure is an End without changes, so it has written nothing.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every round below it is over, so shards forget those rounds and
@@ -127,6 +128,7 @@ final class CommitLedger {
         Verdict.Builder verdict = Verdict.newBuilder()
                 .setGranted(true)
                 .setRound(planned.getRounds() - 1)
+                .setAttempts(planned.getAttempts())
                 .setMark(mark);
         Optional<ReceiptOrder> receipts = Optional.of(Duration.ofMillis(plan.getReceiptLifeMillis()))
                 .filter(Duration::isPositive)
@@ -174,6 +176,14 @@ final class CommitLedger {
         return Verdict.newBuilder().setGranted(true).build();
     }
 
+    Verdict noteUnanswered(Entry entry, int round) {
+        if (isAt(entry, round)) {
+            entries.update(
+                    entry.toBuilder().setRound(entry.getRound().toBuilder().clearIsAnsweredAtWrite()));
+        }
+        return DENIED;
+    }
+
     Verdict finish(Entry entry, Command.Finish finish) {
         if (!isAt(entry, finish.getRound()) || !isBound(entry)) {
             return DENIED;
@@ -207,7 +217,7 @@ final class CommitLedger {
     }
 
     /** A key has no version if a revival has lost its row. */
-    private static Stream<AppliedWrite> reported(PlannedKey key, long version, long size) {
+    static Stream<AppliedWrite> reported(PlannedKey key, long version, long size) {
         var write = AppliedWrite.newBuilder().setKey(key.getName()).setVersion(version);
         return version == 0 || key.getReport() == PlannedKey.Report.NOTHING
                 ? Stream.empty()

@@ -5,6 +5,7 @@ import dev.driftwood.invocation.wire.EarlyRun;
 import dev.driftwood.invocation.wire.EarlyRunNotes;
 import dev.driftwood.invocation.wire.EarlyRunNotes.Note;
 import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.KeyHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The ids whose function has been started before any send of theirs was accepted. A run that kills its node leaves no other trace.
+ * The notes that {@link EarlyRunCounter} has had to log, of ids whose function was started before any send of theirs was accepted.
  * While an id has a note, its other sends are accepted before they run, and so count among its attempts.
  *
  * <pre>
@@ -29,7 +30,7 @@ record EarlyRuns(Table table) {
     /** Returns whether the send may run early. It may be repeated. */
     boolean begin(EarlyRun run) {
         long idHash = KeyHash.of(run.getId()).value();
-        List<Note> notes = notesBeside(idHash);
+        List<Note> notes = notesBeside(table, idHash);
         Optional<Note> earlier =
                 notes.stream().filter(note -> note.getIdHash() == idHash).findFirst();
         if (earlier.isPresent() || notes.size() == MAX_NOTES_IN_A_ROW) {
@@ -38,7 +39,7 @@ record EarlyRuns(Table table) {
         notes.add(Note.newBuilder()
                 .setIdHash(idHash)
                 .setSeed(run.getSeed())
-                .setLastPeriod(period() + run.getPeriodsKept())
+                .setLastPeriod(periodOf(table) + run.getPeriodsKept())
                 .build());
         save(idHash, notes);
         return true;
@@ -56,16 +57,21 @@ record EarlyRuns(Table table) {
 
     private void remove(String id, Predicate<Note> which) {
         long idHash = KeyHash.of(id).value();
-        List<Note> notes = notesBeside(idHash);
+        List<Note> notes = notesBeside(table, idHash);
         if (notes.removeIf(which.and(note -> note.getIdHash() == idHash))) {
             save(idHash, notes);
         }
     }
 
-    private List<Note> notesBeside(long idHash) {
+    static boolean isNoted(TableView table, String id) {
+        long idHash = KeyHash.of(id).value();
+        return notesBeside(table, idHash).stream().anyMatch(note -> note.getIdHash() == idHash);
+    }
+
+    private static List<Note> notesBeside(TableView table, long idHash) {
         return table.get(keyOf(idHash)).stream()
                 .flatMap(row -> LedgerTable.parse(EarlyRunNotes.parser(), row).getNotesList().stream())
-                .filter(note -> note.getLastPeriod() >= period())
+                .filter(note -> note.getLastPeriod() >= periodOf(table))
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
@@ -79,7 +85,7 @@ record EarlyRuns(Table table) {
         }
     }
 
-    private long period() {
+    private static long periodOf(TableView table) {
         return new LedgerTable(table).counters().getPeriod();
     }
 

@@ -49,6 +49,10 @@ public final class HomeClient {
 
     private static final Duration CENSUS_PATIENCE = GroupCalls.TIME_TO_OUTLAST_A_RESTART;
 
+    /** A slow home is waited for until then. */
+    private static final Duration LONGEST_ACCEPTANCE =
+            AcceptanceTimes.TIME_TO_ACCEPT.minus(AcceptanceTimes.LATEST_PROPOSAL);
+
     private static final int MAX_PROPOSALS = 5;
 
     /** An entry is on the heap as it arrives, and again as it is parsed. */
@@ -58,6 +62,7 @@ public final class HomeClient {
 
     private final GroupCalls groups;
     private final MonotonicClock clock;
+    private final EarlyRunCounter.Holders holders;
     private final Budget largeEntries;
     private final RecordRetention retention;
     private final Function<KeyHash, ShardId> shardOf;
@@ -77,7 +82,7 @@ public final class HomeClient {
      * @param memory large entries that are on their way here may take a part of it
      */
     public HomeClient(GroupCalls groups, RecordRetention retention, Function<KeyHash, ShardId> shardOf, Budget memory) {
-        this(groups, retention, shardOf, memory, MonotonicClock.SYSTEM);
+        this(groups, retention, shardOf, memory, MonotonicClock.SYSTEM, EarlyRunCounter.Holders.NONE);
     }
 
     public HomeClient(
@@ -85,12 +90,22 @@ public final class HomeClient {
             RecordRetention retention,
             Function<KeyHash, ShardId> shardOf,
             Budget memory,
-            MonotonicClock clock) {
+            MonotonicClock clock,
+            EarlyRunCounter.Holders holders) {
         this.clock = clock;
+        this.holders = holders;
         largeEntries = memory.part("large entries", memory.capacityBytes() / MEMORY_OVER_ENTRIES);
         this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
+    }
+
+    MonotonicClock clock() {
+        return clock;
+    }
+
+    public EarlyRunCounter earlyRuns() {
+        return new EarlyRunCounter(this, holders);
     }
 
     public RecordRetention retention() {
@@ -203,34 +218,36 @@ public final class HomeClient {
         return stamps.getOrDefault(shardOf.apply(InvocationIds.homeOf(id)), Stamp.getDefaultInstance());
     }
 
-    /** Returns whether home has counted a run of this send, which may then begin before it is accepted. */
-    boolean beginEarlyRun(Request request, Duration timeLeft) throws HomeUnreachable {
-        var run = EarlyRun.newBuilder()
+    EarlyRun earlyRunOf(Request request) {
+        return EarlyRun.newBuilder()
                 .setId(request.getId())
                 .setSeed(request.getSeed())
-                .setPeriodsKept(retention.periodsKept());
-        try {
-            return commit(
-                            InvocationIds.homeOf(request.getId()),
-                            Command.newBuilder().setBeginEarlyRun(run),
-                            Deadline.after(clock, timeLeft))
-                    .getGranted();
-        } catch (HomeUnreachable e) {
-            if (e.isForLackOfRoom()) {
-                // The send can still join an earlier one.
-                return false;
-            }
-            throw e;
-        }
+                .setPeriodsKept(retention.periodsKept())
+                .build();
     }
 
-    /** For a send that is refused, and whose attempt is known to be alive. Returns the id's entry, as {@link #find} does. */
-    public Optional<Entry> endEarlyRun(String id, long seed) throws HomeUnreachable {
-        var end = Command.newBuilder()
-                .setEndEarlyRun(EarlyRun.newBuilder().setId(id).setSeed(seed));
+    /** Call it before a run whose note is only in memory gets a copy. */
+    public void logEarlyRun(Request request, Duration timeLeft) throws HomeUnreachable {
+        var _ = beginEarlyRun(earlyRunOf(request), timeLeft);
+    }
+
+    /** Returns whether the log has the note of this run, and of no other. */
+    boolean beginEarlyRun(EarlyRun run, Duration timeLeft) throws HomeUnreachable {
+        Command.Builder begin = Command.newBuilder().setBeginEarlyRun(run);
+        return commit(InvocationIds.homeOf(run.getId()), begin, Deadline.after(clock, timeLeft))
+                .getGranted();
+    }
+
+    /** Takes the run's note out of the log, if it is there. Returns the id's entry, as {@link #find} does. */
+    Optional<Entry> endEarlyRun(EarlyRun run, boolean mayBeOnItsWay) throws HomeUnreachable {
+        String id = run.getId();
         Deadline deadline = Deadline.after(clock, CALL_PATIENCE);
         try {
-            return entryWithin(id, commit(InvocationIds.homeOf(id), end, deadline), deadline);
+            Verdict found = ask(id, InvocationLedger.SMALL_ENTRY_BYTES, deadline);
+            if (mayBeOnItsWay || found.getHasEarlyRun()) {
+                found = commit(InvocationIds.homeOf(id), Command.newBuilder().setEndEarlyRun(run), deadline);
+            }
+            return entryWithin(id, found, deadline);
         } catch (HomeUnreachable e) {
             throw e.beforeAcceptance();
         } catch (NotApplied e) {
@@ -251,8 +268,7 @@ public final class HomeClient {
             Verdict verdict = commit(
                     home,
                     Command.newBuilder().setAccept(accept),
-                    stepDeadline(
-                            List.of(home), CALL_PATIENCE, Deadline.after(clock, PendingSubmission.LONGEST_ACCEPTANCE)));
+                    stepDeadline(List.of(home), CALL_PATIENCE, Deadline.after(clock, LONGEST_ACCEPTANCE)));
             stamps.put(shardOf.apply(home), verdict.getStamp());
             return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {
@@ -313,12 +329,34 @@ public final class HomeClient {
     /** Call it only once the round has been applied to every one of its keys. */
     public Verdict finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
             throws HomeUnreachable {
+        return propose(numberOf(round), finishing(round, planned, writes));
+    }
+
+    /** The same, in home's next entry. If that fails, home finishes the round itself. */
+    public void finishAlong(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) {
+        Command finish =
+                addressed(numberOf(round), finishing(round, planned, writes)).build();
+        try {
+            var _ = groups.proposeAlong(
+                    round.home(), HomeMachine.ID, finish.toByteString(), Deadline.after(clock, CALL_PATIENCE));
+        } catch (NotApplied | OutcomeUnknown _) {
+            // It notices that the attempt is quiet.
+        }
+    }
+
+    /** Has home make an entry now, for a Finish that waits for one. */
+    void hurry(String id, Deadline deadline) throws HomeUnreachable {
+        var _ = commit(InvocationIds.homeOf(id), Command.newBuilder().setHurry(true), deadline);
+    }
+
+    private static Command.Builder finishing(
+            Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) {
         var finish = Command.Finish.newBuilder().setRound(round.number());
         for (ObjectName name : CommitLedger.namesOf(planned)) {
             WriteResult.Written written = writes.getOrDefault(name, new WriteResult.Written(0, 0, ""));
             finish.addVersions(written.version()).addSizes(written.size());
         }
-        return propose(numberOf(round), Command.newBuilder().setFinish(finish));
+        return Command.newBuilder().setFinish(finish);
     }
 
     Verdict giveUp(InvocationNumber number, Command.End.Builder failure) throws HomeUnreachable {
@@ -413,8 +451,12 @@ public final class HomeClient {
     }
 
     private Verdict commit(InvocationNumber number, Command.Builder command, Deadline deadline) throws HomeUnreachable {
+        return commit(number.home(), addressed(number, command), deadline);
+    }
+
+    private static Command.Builder addressed(InvocationNumber number, Command.Builder command) {
         command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
-        return commit(number.home(), command, deadline);
+        return command;
     }
 
     private Verdict commit(GroupRecipient home, Command.Builder command) throws HomeUnreachable {

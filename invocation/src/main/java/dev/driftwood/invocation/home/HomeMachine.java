@@ -60,13 +60,16 @@ public class HomeMachine implements ReplicatedMachine {
         return !parsed.hasAccept() && !parsed.hasBeginEarlyRun();
     }
 
-    /** Any other acceptance, and a plan, is followed by more steps, which would all be late. */
+    /** Any other acceptance, and any other plan, is followed by more steps, which would all be late. */
     @Override
     public boolean mayWaitForCompany(ByteString encoded) {
         Command command = LedgerTable.parse(Command.parser(), encoded);
         FirstStep first = command.getAccept().getFirst();
         Command.End end = command.hasAccept() ? first.getEnd() : command.getEnd();
-        return first.getIsUnderWay() || (end.hasEnding() && !end.getIsUrgent());
+        Command.Plan plan = command.hasAccept() ? first.getPlan() : command.getPlan();
+        return first.getIsUnderWay()
+                || (end.hasEnding() && !end.getIsUrgent())
+                || (plan.getRound().getIsAnsweredAtWrite() && !plan.getIsUrgent());
     }
 
     @Override
@@ -127,7 +130,8 @@ public class HomeMachine implements ReplicatedMachine {
         new LedgerTable(state)
                 .named(id.toStringUtf8())
                 .filter(entry -> !entry.getV37Suspension().getPrecedesStart())
-                .ifPresent(verdict::setEntry);
+                .ifPresentOrElse(
+                        verdict::setEntry, () -> verdict.setHasEarlyRun(EarlyRuns.isNoted(state, id.toStringUtf8())));
         return InvocationLedger.within(mostBytes, verdict.build()).toByteString();
     }
 

@@ -35,6 +35,16 @@ public record InvocationDeadline(Deadline moment) {
         return new InvocationDeadline(Deadline.after(clock, timeLeft));
     }
 
+    /**
+     * For the last commands, which nothing can cut short. The outcome must be on time even if each waits for most of an entry in flight, which
+     * the commands that were timed may not have done.
+     */
+    public boolean leavesTimeToEndWith(int commands, Duration each) {
+        Duration untilPromised = moment.remaining().plus(PROMISED_ANSWER.minus(GIVE_UP_AFTER));
+        return leavesTimeFor(commands, each)
+                && each.multipliedBy(7L * commands).dividedBy(4).compareTo(untilPromised) < 0;
+    }
+
     public boolean leavesTimeFor(int commands, Duration each) {
         return each.multipliedBy(commands).compareTo(moment.remaining()) < 0;
     }

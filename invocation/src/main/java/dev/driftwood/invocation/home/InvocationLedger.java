@@ -78,6 +78,9 @@ final class InvocationLedger {
             case ABORT -> step(command, entry -> commits.abort(entry, command.getAbort()));
             case FINISH -> step(command, entry -> commits.finish(entry, command.getFinish()));
             case CONTESTED_KEY -> step(command, entry -> commits.noteContested(entry, command.getContestedKey()));
+            case UNANSWERED_ROUND ->
+                step(command, entry -> commits.noteUnanswered(entry, command.getUnansweredRound()));
+            case HURRY -> DENIED;
             case LOST_WRITES -> noteLostWrites(command);
             case RESTORE -> revivals.restore(command.getRestore());
             case END_SURVEY -> revivals.endSurvey(command);

@@ -66,6 +66,10 @@ public class LedgerTable {
                 .flatMap(number -> numbered(number.asReadOnlyByteBuffer().getLong()));
     }
 
+    boolean hasNamed(String id) {
+        return view.get(nameKey(id)).isPresent();
+    }
+
     public Optional<Entry> numbered(long sequence) {
         return unfinished(sequence).or(() -> get(key(ENDED, sequence), Entry.parser()));
     }

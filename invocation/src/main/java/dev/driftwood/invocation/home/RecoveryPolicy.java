@@ -74,7 +74,8 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
                 .allMatch(
                         at -> node.breaker().probe(new KeyHash(at.getKeyHash())).commits());
         var deadline = InvocationDeadline.after(node.rounds().clock(), GIVE_UP_AFTER.minus(liveness.timeUsed()));
-        if (!hasTimeFor(invocation.commandsToEnd(), invocation, deadline)) {
+        if (!deadline.leavesTimeToEndWith(
+                invocation.commandsToEnd(), node.homes().commandTime(invocation.shardsToEnd()))) {
             boolean wasAShardSlow = isStarved || needsSlowDisk(invocation) || liveness.hasHomeStalled();
             return Optional.of(() -> giveUp(invocation, lateness(invocation, attempts, wasAShardSlow)));
         } else if (!isQuiet) {

@@ -54,7 +54,7 @@ public final class SecondSends {
 
     /** Returns false if the send has been withdrawn instead. */
     private boolean awaitRecord(PendingSubmission send) throws HomeUnreachable {
-        Deadline patience = Deadline.after(clock, PendingSubmission.LATEST_DEFERRAL.minus(send.age()));
+        Deadline patience = Deadline.after(clock, AcceptanceTimes.ASK_AT.minus(send.age()));
         do {
             if (homes.find(send.request().getId()).isPresent()) {
                 return true;

@@ -17,6 +17,7 @@ import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
@@ -34,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets attempts onto this node while it has room, and gives each a virtual thread that handles its effects. */
-public final class AttemptExecutor implements InvocationRecovery.Runner {
+public final class AttemptExecutor implements InvocationRecovery.Runner, GatewayNode {
     private static final Logger log = LoggerFactory.getLogger(AttemptExecutor.class);
 
     private interface Opening {
@@ -76,6 +77,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         return Optional.of(request).filter(_ -> admission.admit(request, isShared));
     }
 
+    @Override
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }
@@ -84,27 +86,32 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         admission.countBackground(request);
     }
 
+    @Override
     public void learnFrom(Entry ended) {
         admission.learnFrom(ended);
     }
 
+    @Override
     public void forget(Request request) {
         admission.forget(request);
     }
 
+    @Override
     public boolean isInBurst(Request request) {
         return admission.isInBurst(InvocationAdmission.flowOf(request));
     }
 
+    @Override
     public boolean isCrowdedBy(String code) {
         return attemptHeartbeats.isCrowdedBy(code);
     }
 
+    @Override
     public boolean hasRivals(String code) {
         return attemptHeartbeats.hasRivals(code);
     }
 
-    /** How long messages now wait for a thread. */
+    @Override
     public Duration lag() {
         return admission.schedulingDelay();
     }
@@ -124,16 +131,14 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         run(Attempt.begin(granted, here).within(timeLeft), granted.getEntry().getAttempts() == 1);
     }
 
-    /** Starts the first attempt of a send that is not accepted yet. */
-    public void startEarly(Request request, Duration age) {
-        Attempt attempt = Attempt.beginEarly(request, here);
-        attempt.journey().wasAdmittedAfter(age);
-        run(attempt, true);
+    @Override
+    public void startEarly(Request request, Duration age, PackedEarlyStart terms) {
+        run(Attempt.beginEarly(request, here, age, terms), true);
     }
 
-    /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
-    public void startHedge(Request request) {
-        LocalAttempt visit = visit(Attempt.beginEarly(request, here));
+    @Override
+    public void startHedge(Request request, Duration age, PackedEarlyStart terms) {
+        LocalAttempt visit = visit(Attempt.beginEarly(request, here, age, terms));
         welcome(visit, function -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 
@@ -195,6 +200,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
 
     private LocalAttempt visit(Attempt attempt, GuestMemoryLease lodger) {
         attempt.lodgeWith(lodger);
+        attempt.announceThrough(announce);
         return new LocalAttempt(attempt, lodger);
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.host;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.EarlyStart;
 import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.home.InvocationNumber;
@@ -27,8 +28,8 @@ import java.util.stream.Collectors;
 
 /**
  * Tells homes which attempts are alive on this node. All of a home's replicas hear it, so that a new leader knows at
- * once. Most invocations end before their first report is due, and cost nothing. One that started early has to claim its
- * acceptance first, or defer it while it is held back. A task of a fork tells its parent instead.
+ * once. Most invocations are accepted with their commits, and cost nothing. One that is not accepted speaks only to its gateway, when
+ * its {@link EarlyStart} says so. A task of a fork tells its parent instead.
  */
 public final class AttemptHeartbeats {
     static final Rpc<Numbers, Numbers> ALIVE =
@@ -60,10 +61,7 @@ public final class AttemptHeartbeats {
     /** An attempt that hops quickly could be missed by every round, so it is looked at when it arrives, too. */
     void add(LocalAttempt localAttempt) {
         visits.add(localAttempt);
-        Attempt attempt = localAttempt.attempt();
-        if (attempt.isAccepted() || !holdsBack(attempt)) {
-            noteIfDue(localAttempt);
-        }
+        review(localAttempt, holdsBack(localAttempt.attempt()));
     }
 
     void remove(LocalAttempt localAttempt) {
@@ -98,14 +96,7 @@ public final class AttemptHeartbeats {
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
             Attempt attempt = localAttempt.attempt();
-            if (!(crowding.holdsBack(attempt) || holdsBack(attempt))
-                    || attempt.isAccepted()
-                    || attempt.task().isPresent()) {
-                noteIfDue(localAttempt);
-            } else if (!localAttempt.lodger().isCancelled()) {
-                Thread.startVirtualThread(() -> claim(
-                        localAttempt, FirstStep.newBuilder().setHeldBack(true).build()));
-            }
+            review(localAttempt, crowding.holdsBack(attempt) || holdsBack(attempt));
         }
 
         Map<NodeId, Numbers.Builder> reports = new HashMap<>();
@@ -141,21 +132,22 @@ public final class AttemptHeartbeats {
         visits.forEach(LocalAttempt::cancel);
     }
 
-    private void noteIfDue(LocalAttempt localAttempt) {
+    private void review(LocalAttempt localAttempt, boolean isHeldBack) {
         Attempt attempt = localAttempt.attempt();
-        if (!attempt.journey().takeReport(INTERVAL)) {
-            return;
-        }
         if (attempt.task().isPresent()) {
-            Thread.startVirtualThread(() -> {
-                if (!tasks.report(attempt, TaskReport.newBuilder())) {
-                    localAttempt.cancel();
-                }
-            });
-        } else if (attempt.isAccepted()) {
+            if (attempt.journey().takeReport(INTERVAL)) {
+                Thread.startVirtualThread(() -> {
+                    if (!tasks.report(attempt, TaskReport.newBuilder())) {
+                        localAttempt.cancel();
+                    }
+                });
+            }
+        } else if (!attempt.isAccepted()) {
+            attempt.earlyStart()
+                    .review(isHeldBack, contested.awaitsCommit(attempt))
+                    .ifPresent(word -> Thread.startVirtualThread(() -> claim(localAttempt, word)));
+        } else if (attempt.journey().takeReport(INTERVAL)) {
             due.add(attempt.number());
-        } else {
-            Thread.startVirtualThread(() -> claim(localAttempt, contested.reportOf(attempt)));
         }
     }
 
@@ -164,7 +156,7 @@ public final class AttemptHeartbeats {
         gateways.claim(localAttempt.attempt().request(), first).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 localAttempt.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
-            } else if (!acceptance.getIsDeferred()) {
+            } else {
                 localAttempt.cancel();
             }
         });

@@ -1,8 +1,7 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.invocation.attempt.Attempt;
-import dev.driftwood.invocation.home.PendingSubmission;
-import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +31,8 @@ public final class ContestedFunctions {
     /** A command then takes about half a second, and losing one run costs a third of an invocation's time. */
     private static final Duration LAG_OF_FULL_CORES = Duration.ofMillis(20);
 
-    /** Its gateway, which counts from the send, would accept it a moment later. One that has only just got its turn has until then to plan. */
-    private static final Duration LAST_CHANCE_TO_REFUSE = PendingSubmission.LATEST_DEFERRAL.plusMillis(200);
+    /** It would ask to be accepted a moment later. One that has only just got its turn has until then to plan. */
+    private static final Duration LAST_CHANCE_TO_REFUSE = AcceptanceTimes.ASK_AT.plusMillis(200);
 
     /** All are by the hash of the module. */
     private final Map<String, Long> contestedUntil = new ConcurrentHashMap<>();
@@ -54,7 +53,7 @@ public final class ContestedFunctions {
     }
 
     private void review(String code, List<Attempt> slowCalls, long nowNanos) {
-        if (slowCalls.stream().filter(call -> !call.isAccepted()).count() > MOST_UNPROVEN_CALLS
+        if (slowCalls.stream().filter(Attempt::mayBeRefused).count() > MOST_UNPROVEN_CALLS
                 && lastBurstAt.put(code, nowNanos) == null) {
             contestedUntil.putIfAbsent(code, nowNanos + PROBATION.toNanos());
         }
@@ -66,21 +65,12 @@ public final class ContestedFunctions {
         }
         if (late.size() > MOST_LATE_CALLS) {
             // Refusals empty a queue, and the flood that filled it may be only a moment behind.
-            contestedUntil.put(code, nowNanos + PendingSubmission.LATEST_DEFERRAL.toNanos());
+            contestedUntil.put(code, nowNanos + AcceptanceTimes.ASK_AT.toNanos());
         }
     }
 
-    /** What an attempt that is not accepted tells its gateway, unless something else holds it back. Any thread may ask. */
-    public FirstStep reportOf(Attempt attempt) {
-        FirstStep.Builder report = FirstStep.newBuilder();
-        return (holdsBack(attempt)
-                        ? report.setHeldBack(true)
-                        : awaitsCommit(attempt) ? report.setAwaitsCommit(true) : report)
-                .build();
-    }
-
     /** Whether its acceptance should wait. Any thread may ask. */
-    boolean holdsBack(Attempt attempt) {
+    public boolean holdsBack(Attempt attempt) {
         return attempt.waitsForKey()
                 || (!attempt.holdsTurn() && isContested(attempt.journey().code()));
     }
@@ -93,7 +83,7 @@ public final class ContestedFunctions {
     }
 
     /** Whether it may yet have to queue or to run again, so that it had better be accepted with its commit. Any thread may ask. */
-    boolean awaitsCommit(Attempt attempt) {
+    public boolean awaitsCommit(Attempt attempt) {
         return attempt.holdsTurn() || hasRivals(attempt.journey().code());
     }
 

@@ -117,6 +117,9 @@ public final class ContinuationShipper implements AttemptShipper {
         } catch (CallFailed e) {
             log.debug("It could not go to {}: {}", node, e.getMessage());
             peerLoadTable.rememberSilence(node);
+            if (e.mayHaveRun()) {
+                attempt.beforeCopying();
+            }
             return false;
         } finally {
             buffer.release();

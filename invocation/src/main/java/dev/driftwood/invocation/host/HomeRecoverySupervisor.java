@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.home.EarlyRunKeeper;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.wire.Numbers;
@@ -17,11 +18,14 @@ import java.util.Objects;
 /** Keeps a {@link InvocationRecovery} going for each shard that has a replica on this node, and passes it the reports. */
 public final class HomeRecoverySupervisor {
     private final Groups groups;
+    private final EarlyRunKeeper keeper;
     private final InvocationRecovery.Surroundings surroundings;
     private volatile Map<ShardId, InvocationRecovery> recoveries = Map.of();
 
-    public HomeRecoverySupervisor(Groups groups, Transport transport, InvocationRecovery.Surroundings surroundings) {
+    public HomeRecoverySupervisor(
+            Groups groups, Transport transport, EarlyRunKeeper keeper, InvocationRecovery.Surroundings surroundings) {
         this.groups = groups;
+        this.keeper = keeper;
         this.surroundings = surroundings;
         transport.serve(AttemptHeartbeats.ALIVE, (report, _) -> hear(report));
     }
@@ -55,6 +59,7 @@ public final class HomeRecoverySupervisor {
             }
         });
         recoveries = current;
+        keeper.hold(current.keySet(), surroundings.nanoTime().getAsLong());
     }
 
     private Numbers hear(Numbers report) {

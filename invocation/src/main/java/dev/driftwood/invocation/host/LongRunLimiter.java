@@ -66,9 +66,9 @@ final class LongRunLimiter {
 
     /** The oldest that are not accepted, one for each place that the accepted ones leave. */
     private static List<Attempt> nextOf(List<Attempt> calls, int places) {
-        long accepted = calls.stream().filter(Attempt::isAccepted).count();
+        long accepted = calls.stream().filter(call -> !call.mayBeRefused()).count();
         return calls.stream()
-                .filter(call -> !call.isAccepted())
+                .filter(Attempt::mayBeRefused)
                 .sorted(Comparator.comparingLong(call -> call.journey().beganAtNanos()))
                 .limit(Math.max(0, places - accepted))
                 .toList();

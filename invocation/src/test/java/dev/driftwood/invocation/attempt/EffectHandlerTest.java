@@ -44,7 +44,8 @@ class EffectHandlerTest {
         };
         var store = new StoreEffects(objects, breaker, new Budget("reads", 1 << 20));
         var committer = new AttemptCommitter(
-                new CommitCoordinator(cluster.homes, gateway, objects, breaker, cluster.clock, () -> 1), store);
+                new CommitCoordinator(cluster.homes, gateway, objects, breaker, cluster.clock, () -> 1, Runnable::run),
+                store);
         var handler = new EffectHandler(
                 fake(Placement.class, (_, _, _) -> null), null, null, store, committer, null, null, null, null);
         var listing = new Step.Yielded(

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.WaitingSends;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.invocation.wire.Ending;
@@ -86,11 +90,13 @@ class ResultMemoryTest {
                 .setEnding(Ending.newBuilder().setResult("x".repeat(20_000)))
                 .build();
         try (Transport transport = LoneTransport.open()) {
-            var notifier = new CompletionNotifier(transport, budget, _ -> {});
-            try (CompletionNotifier.Waiter waiter = notifier.expect(request)) {
+            var sends = new WaitingSends(new MemoryHome().homes(), budget, MonotonicClock.SYSTEM, Runnable::run);
+            var notifier = new CompletionNotifier(transport, sends::deliver);
+            var send = new PendingSubmission(new MemoryHome().homes(), request, () -> Duration.ZERO);
+            try (WaitingSends.Waiter waiter = sends.expect(send)) {
                 Deadline.after(Duration.ofMinutes(1)).await(() -> {
                     notifier.announce(ended);
-                    return waiter.hasEndedBy(Deadline.after(Duration.ofSeconds(1)));
+                    return waiter.await(Deadline.after(Duration.ofSeconds(1))).isPresent();
                 });
 
                 assertThat(budget.usedBytes()).isGreaterThanOrEqualTo(ended.getSerializedSize());

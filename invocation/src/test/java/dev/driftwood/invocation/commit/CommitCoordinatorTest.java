@@ -498,7 +498,8 @@ class CommitCoordinatorTest {
                             store,
                             LookUps.breakerOfOneHealthyShard(),
                             cluster.clock,
-                            nonces::nextLong)
+                            nonces::nextLong,
+                            Runnable::run)
                     .commit(
                             this,
                             ending,

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
@@ -27,6 +30,7 @@ import dev.driftwood.store.wire.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,10 +46,8 @@ class PendingSubmissionTest {
                     .addKeys(PlannedKey.newBuilder().setName(OUTPUT))
                     .setChange(InlineEncoder.commandFor(InlineEncoder.append(OUTPUT, "x"))))
             .build();
-    private static final FirstStep AWAITS_COMMIT =
-            FirstStep.newBuilder().setAwaitsCommit(true).build();
     private static final FirstStep HELD_BACK =
-            FirstStep.newBuilder().setHeldBack(true).build();
+            FirstStep.newBuilder().setBlocked(PendingSubmission.HELD_BACK).build();
 
     private final Home home = new Home();
     private final HomeClient homes = new HomeClient(home);
@@ -175,10 +177,7 @@ class PendingSubmissionTest {
     @Test
     void aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted() throws HomeUnreachable {
         PendingSubmission send = send("id", NOON);
-        assertThat(send.claim(HELD_BACK).getIsDeferred()).isTrue();
-        now = now.plusSeconds(3);
-
-        assertThat(send.claim(HELD_BACK).getIsDeferred()).isFalse();
+        assertThat(send.claim(HELD_BACK).hasNumber()).isFalse();
         send.claim(WHOLE_CALL);
 
         assertThat(send.obstacle().orElseThrow().getIsOverloaded()).isTrue();
@@ -192,81 +191,30 @@ class PendingSubmissionTest {
 
         var answer = send.claim(FirstStep.newBuilder().setRunsAgain(true).build());
 
-        assertThat(answer.getIsDeferred()).isTrue();
+        assertThat(answer.getIsOpen()).isTrue();
         assertThat(answer.getArguments()).isEqualTo(send.request().getArguments());
         assertThat(home.proposals).isEmpty();
     }
 
-    @Test
-    void aSendThatAwaitsItsCommitIsAcceptedWithThat() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSendWhoseAttemptIsSilentIsAcceptedAndRunAgainUnlessItsGatewayIsCrowded(boolean isCrowded)
+            throws HomeUnreachable {
         PendingSubmission send = send("id", NOON);
+        var node = new LosingNode(isCrowded);
 
-        assertThat(send.claim(AWAITS_COMMIT).getIsDeferred()).isTrue();
-        assertThat(home.proposals).isEmpty();
-        assertThat(send.claim(WHOLE_CALL).getFirstStep().getGranted()).isTrue();
+        send.runThenAccept(node, true, Deadline.after(new Clock(), Duration.ofSeconds(1)), () -> {});
+
+        assertThat(now).isBetween(AcceptanceTimes.RIVALS_ASK_AT, AcceptanceTimes.LATEST_PROPOSAL);
+        assertThat(send.verdict().getGranted()).isEqualTo(!isCrowded);
+        assertThat(node.attempts).isEqualTo(isCrowded ? 1 : 2);
+        assertThat(send.claim(WHOLE_CALL).hasNumber()).isEqualTo(!isCrowded);
     }
 
     @Test
-    void oneThatFirstReportsAfterSecondsCanStillBeRefusedAsTooSlowForItsRivals() {
+    void aSendThatIsAcceptedIsNotRefusedForAnotherCopyOfItsAttempt() {
         PendingSubmission send = send("id", NOON);
-        now = now.plusMillis(3100);
-        assertThat(send.claim(AWAITS_COMMIT).getIsDeferred()).isTrue();
-        now = now.plusMillis(300);
-
-        assertThat(send.claim(HELD_BACK).hasNumber()).isFalse();
-        assertThat(home.proposals).isEmpty();
-    }
-
-    @Test
-    void oneWhoseAttemptIsNotHeardOfWaitsForSecondsAndIsThenAccepted() throws HomeUnreachable {
-        PendingSubmission send = send("id", NOON);
-        now = now.plusSeconds(1);
-        assertThat(send.deferUnheard()).isTrue();
-        assertThat(send.deferralLeft()).hasSeconds(2);
-
-        now = now.plusSeconds(2);
-        assertThat(send.deferUnheard()).isFalse();
-        assertThat(send.acceptFirst()).isPresent();
-    }
-
-    @Test
-    void oneThatWasLastHeardOfInAQueueIsRefused() throws HomeUnreachable {
-        PendingSubmission send = send("id", NOON);
-        send.claim(HELD_BACK);
-        now = now.plusSeconds(3);
-
-        assertThat(send.deferUnheard()).isFalse();
-        assertThat(send.acceptFirst()).isEmpty();
-        assertThat(home.proposals).isEmpty();
-    }
-
-    @Test
-    void oneWhoseClientDoesNotWaitIsAcceptedAtOnce() {
-        PendingSubmission send = send("id", NOON);
-        send.acceptWithoutAwaitingCommit();
-
-        assertThat(send.claim(AWAITS_COMMIT).hasNumber()).isTrue();
-    }
-
-    @Test
-    void oneThatGetsItsTurnAtTheLastMomentHasASecondToCommitAndIsThenAcceptedWithout() {
-        PendingSubmission send = send("id", NOON);
-        now = now.plusMillis(2900);
-        send.claim(HELD_BACK);
-
-        now = now.plusMillis(900);
-        assertThat(send.claim(AWAITS_COMMIT).getIsDeferred()).isTrue();
-        now = now.plusMillis(100);
-        assertThat(send.claim(AWAITS_COMMIT).hasNumber()).isTrue();
-    }
-
-    @Test
-    void oneThatStartsInTimeIsAcceptedAndIsNotRefusedIfItIsHeldBackAgain() {
-        PendingSubmission send = send("id", NOON);
-        send.claim(HELD_BACK);
-        now = now.plusSeconds(2);
         assertThat(send.claim(FirstStep.getDefaultInstance()).hasNumber()).isTrue();
-        now = now.plusSeconds(2);
 
         assertThat(send.claim(HELD_BACK).hasNumber()).isTrue();
         assertThat(send.obstacle()).isEmpty();
@@ -293,6 +241,53 @@ class PendingSubmissionTest {
                 .setTimeMillis(timeMillis)
                 .build();
         return new PendingSubmission(homes, request, () -> now.minus(arrivedAt));
+    }
+
+    private final class Clock implements MonotonicClock {
+        @Override
+        public long nanos() {
+            return now.toNanos();
+        }
+
+        @Override
+        public void sleep(Duration time) {
+            now = now.plus(time);
+        }
+
+        @Override
+        public void sleepUntilDone(CompletableFuture<?> future, Duration time) {
+            sleep(time);
+        }
+    }
+
+    /** None of its attempts is heard of again. */
+    private static final class LosingNode implements PendingSubmission.Runner {
+        private final boolean isCrowded;
+        int attempts;
+
+        LosingNode(boolean isCrowded) {
+            this.isCrowded = isCrowded;
+        }
+
+        @Override
+        public void startEarly(Request request, Duration age, PackedEarlyStart terms) {
+            attempts++;
+        }
+
+        @Override
+        public void start(Verdict granted, Duration timeLeft) {
+            attempts++;
+        }
+
+        @Override
+        public boolean isCrowdedBy(String code) {
+            return isCrowded;
+        }
+
+        @Override
+        public boolean hasRivals(String code) {
+            return false;
+        }
     }
 
     private final class Home implements GroupCalls {

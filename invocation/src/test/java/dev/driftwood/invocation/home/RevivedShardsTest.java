@@ -499,7 +499,8 @@ class RevivedShardsTest {
                         store,
                         LookUps.breakerOfOneHealthyShard(),
                         cluster.clock,
-                        () -> ++seeds)
+                        () -> ++seeds,
+                        Runnable::run)
                 .commit(
                         new Accepted(entry.getRequest(), InvocationNumber.of(entry)),
                         Ending.getDefaultInstance(),

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,17 @@ class WaitingCommandsTest {
     }
 
     @Test
-    void aPlanNeverWaits() {
+    void thePlanOfAnEarlyAnswerMayWaitUnlessRivalsQueueBehindIt() {
+        Command.Plan.Builder plan =
+                Command.Plan.newBuilder().setRound(CommitRound.newBuilder().setIsAnsweredAtWrite(true));
+
+        assertThat(mayWait(accepting(FirstStep.newBuilder().setPlan(plan)))).isTrue();
+        assertThat(mayWait(accepting(FirstStep.newBuilder().setPlan(plan.setIsUrgent(true)))))
+                .isFalse();
+    }
+
+    @Test
+    void anyOtherPlanNeverWaits() {
         assertThat(mayWait(Command.newBuilder().setPlan(Command.Plan.getDefaultInstance())))
                 .isFalse();
         assertThat(mayWait(accepting(FirstStep.newBuilder().setPlan(Command.Plan.getDefaultInstance()))))

@@ -3,12 +3,14 @@ package dev.driftwood.invocation.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.commit.WaitingGateways;
+import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -106,13 +108,14 @@ class WorkerPoolTest {
         var _ = runAnotherFunction();
         var heldBack = new CompletableFuture<Request>();
         WaitingGateways gateway = (request, first) -> {
-            if (first.hasHeldBack()) {
+            if (first.getBlocked().getWasHeldBack()) {
                 heldBack.complete(request);
             }
             return Optional.empty();
         };
-        Attempt early =
-                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles()));
+        var clock = new VirtualClock(0);
+        Attempt early = Attempt.beginEarly(
+                Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles(), _ -> {}, clock));
 
         try (Transport transport = LoneTransport.open();
                 var guestMemoryPool =
@@ -120,6 +123,7 @@ class WorkerPoolTest {
                 GuestMemoryLease lease = guestMemoryPool.newLodger(0, early::heapBytes)) {
             var attemptHeartbeats = new AttemptHeartbeats(transport, null, gateway, null, pool);
             attemptHeartbeats.add(new LocalAttempt(early, lease));
+            clock.sleep(AcceptanceTimes.ASK_AT);
             attemptHeartbeats.send(0);
 
             assertThat(heldBack).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(early.request());

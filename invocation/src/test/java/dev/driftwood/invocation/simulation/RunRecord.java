@@ -2,6 +2,7 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
@@ -26,6 +27,9 @@ final class RunRecord {
         Entry ended;
 
         long endedAt;
+
+        @Nullable
+        Entry answer;
 
         Invocation(long acceptedAt, long seed) {
             this.acceptedAt = acceptedAt;
@@ -63,6 +67,11 @@ final class RunRecord {
         refusedSeeds.add(request.getSeed());
     }
 
+    /** Its client may have been told this, even before its home has it. */
+    void answered(Entry answer) {
+        invocationOf(answer).answer = answer;
+    }
+
     void committed(Entry entry) {
         String id = nameOf(entry.getRequest());
         Invocation invocation = invocations.computeIfAbsent(
@@ -70,6 +79,11 @@ final class RunRecord {
         assertThat(byId.computeIfAbsent(entry.getRequest().getId(), _ -> invocation))
                 .as("the id of %s names one invocation", id)
                 .isSameAs(invocation);
+        assertThat(invocation.answer == null
+                        || entry.hasEnding()
+                        || entry.getRound().getIsAnsweredAtWrite())
+                .as("%s is not called pending after its answer", id)
+                .isTrue();
         if (invocation.ended != null) {
             assertThat(entry).as("%s has one outcome", id).isEqualTo(invocation.ended);
         } else if (entry.hasEnding()) {
@@ -116,6 +130,11 @@ final class RunRecord {
                             invocation.endedAt - Math.max(calmSince.applyAsLong(ended), invocation.acceptedAt)))
                     .as("an answer: %s ends in time", id)
                     .isLessThan(ANSWER_TIME);
+            if (invocation.answer != null) {
+                assertThat(InvocationRecord.of(ended))
+                        .as("%s ends as it was answered", id)
+                        .isEqualTo(InvocationRecord.of(invocation.answer));
+            }
             assertThat(refusedSeeds).as("a refused send of %s never runs", id).doesNotContain(invocation.seed);
             if (ended.getEnding().hasFault()) {
                 assertThat(ended.getWritesList()).as("nothing: %s failed", id).isEmpty();

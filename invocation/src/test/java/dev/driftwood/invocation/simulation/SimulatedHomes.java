@@ -76,6 +76,13 @@ final class SimulatedHomes implements GroupCalls {
             }
 
             @Override
+            public ByteString proposeAlong(GroupRecipient to, MachineId id, ByteString command, Deadline deadline)
+                    throws NotApplied, OutcomeUnknown {
+                var _ = deadline.pause(network.upTo(LONGEST_WAIT_FOR_AN_ENTRY));
+                return propose(to, id, command, deadline);
+            }
+
+            @Override
             public Duration commandTime(KeyHash key) {
                 return network.commandTime(node, network.shardOf(key));
             }

@@ -7,6 +7,7 @@ import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.SimulatedGateway;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
@@ -14,6 +15,7 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.commit.CommitCoordinator;
+import dev.driftwood.invocation.home.EarlyRunKeeper;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
@@ -27,9 +29,9 @@ import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.SecondSends;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
-import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.ContestedFunctions;
 import dev.driftwood.invocation.host.ExcusedAttempts;
+import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
@@ -39,6 +41,7 @@ import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
@@ -68,13 +71,15 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One life of a node: the real admission, effect handler and recovery, on simulated time, with placement left to chance. */
-final class SimulatedNode implements InvocationRecovery.Runner {
+final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
-    private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
+    private static final List<Duration> WAITS =
+            List.of(Duration.ZERO, Duration.ofSeconds(1), InvocationDeadline.PROMISED_ANSWER);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
+    final EarlyRunKeeper keeper;
 
     private final Simulation world;
     private final SimulatedCores cores;
@@ -83,6 +88,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final UnavailableShardRefusals blockedSends;
     private final HomeClient homes;
     private final SecondSends secondSends;
+    private final SimulatedGateway gateway;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
@@ -113,11 +119,22 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 RecordRetention.DEFAULT,
                 world.network::believedShardOf,
                 new Budget("entries", Integer.MAX_VALUE),
-                world.time);
+                world.time,
+                new SimulatedHolders(world));
+        keeper = new EarlyRunKeeper(
+                homes, key -> Optional.of(world.tables.live(world.network.shardOf(key), false)), tasks);
+        // The first nodes have been up for long.
+        keeper.hold(
+                world.network.shards(),
+                world.nodes[world.nodes.length - 1] == null
+                        ? -EarlyRunKeeper.SURE_AFTER.toNanos()
+                        : world.time.nanos());
         secondSends = new SecondSends(homes, world.time);
+        gateway = new SimulatedGateway(homes, breaker, this, tasks, world.time);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
-        var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
+        var coordinator =
+                new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong, tasks);
         forkedTasks = new SimulatedTasks(world, this::run);
         handler = new EffectHandler(
                 this::choose,
@@ -154,6 +171,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     void tick() {
         breaker.tick();
+        keeper.hold(world.network.shards(), world.time.nanos());
         attempts.forEach(Attempt::extendTurns);
         if (world.workload == Workload.HELD_BACK) {
             beat();
@@ -168,12 +186,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private void reportIfDue(Attempt attempt) {
-        if (world.workload == Workload.HELD_BACK
-                && !attempt.isAccepted()
-                && !cancelled.contains(attempt)
-                && (contested.reportOf(attempt).hasHeldBack()
-                        || attempt.journey().takeReport(AttemptHeartbeats.INTERVAL))) {
-            world.time.spawn(life, () -> reportToGateway(attempt));
+        if (world.workload == Workload.HELD_BACK && !attempt.isAccepted() && !cancelled.contains(attempt)) {
+            attempt.earlyStart()
+                    .review(contested.holdsBack(attempt), contested.awaitsCommit(attempt))
+                    .ifPresent(word -> world.time.spawn(life, () -> tellGateway(attempt, word)));
         }
     }
 
@@ -195,11 +211,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            long sentAt = world.time.nanos();
-            var send = new PendingSubmission(
-                    homes,
-                    request,
-                    () -> Duration.ofNanos(world.workload == Workload.HELD_BACK ? world.time.nanos() - sentAt : 0));
+            var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);
@@ -208,8 +220,9 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         });
     }
 
-    /** If it starts before it is accepted, its gateway's patience is left to chance. */
+    /** Unless the real submitter has it, its gateway's patience is left to chance. */
     private boolean isRefused(PendingSubmission send) {
+        long sentAt = world.time.nanos();
         Request request = send.request();
         KeyHash home = InvocationIds.homeOf(request.getId());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
@@ -219,18 +232,19 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
+            } else if (world.workload == Workload.HELD_BACK) {
+                return submit(request, sentAt).isEmpty();
             } else if (!wouldStartEarly()
                     || (world.countsEarlyRuns && !secondSends.countEarlyRun(send, isHeldBack(request)))) {
-                send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
-            } else if (world.workload == Workload.HELD_BACK) {
-                startThenAccept(send);
+                send.acceptThenRun(this);
             } else {
-                begin(Attempt.beginEarly(request, here()));
+                PackedEarlyStart terms = send.termsOfItsAttempt(world instanceof Storm);
+                startEarly(request, Duration.ZERO, terms);
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
-                var _ = send.acceptFirst();
+                send.acceptThenRun(this);
                 awaitHome(send);
                 if (!send.isAwaitingHome() && PendingSubmission.isRunnable(send.verdict())) {
-                    begin(Attempt.beginEarly(request, here()));
+                    startEarly(request, Duration.ZERO, terms);
                 }
             }
             send.obstacle().ifPresent(obstacle -> blockedSends.remember(request, obstacle));
@@ -244,7 +258,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             var _ = breaker.probe(home);
             return !e.mayApply();
         } finally {
-            if (!send.mayBeRunning()) {
+            if (!send.mayBeRunning() && !world.gatewaysBySeed.containsKey(request.getSeed())) {
                 admission.forget(request);
             }
         }
@@ -255,6 +269,9 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         Arrays.stream(world.nodes)
                 .filter(node -> node.sends.containsKey(ended.getRequest().getSeed()))
                 .forEach(gateway -> gateway.admission.learnFrom(ended));
+        world.record.answered(ended);
+        Optional.ofNullable(world.gatewaysBySeed.get(ended.getRequest().getSeed()))
+                .ifPresent(to -> to.announce(ended));
     }
 
     private boolean isHeldBack(Request request) {
@@ -263,23 +280,64 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private boolean wouldStartEarly() {
-        return world.workload == Workload.HELD_BACK
-                || (world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean());
+        return world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean();
     }
 
-    /** As a real gateway does, but by polling. */
-    private void startThenAccept(PendingSubmission send) throws HomeUnreachable {
-        begin(Attempt.beginEarly(send.request(), here()));
-        world.time.sleep(CLAIM_PATIENCE);
-        do {
-            while (send.deferralLeft().isPositive()) {
-                world.time.sleep(send.deferralLeft());
+    private Optional<Entry> submit(Request request, long sentAt) throws HomeUnreachable {
+        world.gatewaysBySeed.put(request.getSeed(), new SimulatedSends(world, life, gateway.sends()));
+        Duration wait = world instanceof Storm ? WAITS.get(world.random.nextInt(WAITS.size())) : WAITS.getLast();
+        Optional<Entry> reply = gateway.submit(request, sentAt, wait, world.countsEarlyRuns, obstacle -> {
+            if (!obstacle.getIsOverloaded()) {
+                blockedSends.remember(request, obstacle);
             }
-        } while (contested.isContested(send.request().getCode().getHash())
-                ? send.deferOrRefuse()
-                : send.deferUnheard());
-        var _ = send.acceptFirst();
-        awaitHome(send);
+        });
+        reply.filter(Entry::hasEnding).ifPresent(world.record::answered);
+        return reply;
+    }
+
+    @Override
+    public void startHedge(Request request, Duration age, PackedEarlyStart terms) {
+        startEarly(request, age, terms);
+    }
+
+    @Override
+    public boolean admitBackground(String code) {
+        return true;
+    }
+
+    @Override
+    public void learnFrom(Entry ended) {
+        admission.learnFrom(ended);
+    }
+
+    @Override
+    public void forget(Request request) {
+        admission.forget(request);
+    }
+
+    @Override
+    public boolean isInBurst(Request request) {
+        return world.random.nextBoolean();
+    }
+
+    @Override
+    public boolean hasRivals(String code) {
+        return contested.hasRivals(code);
+    }
+
+    @Override
+    public Duration lag() {
+        return Duration.ZERO;
+    }
+
+    @Override
+    public void startEarly(Request request, Duration age, PackedEarlyStart terms) {
+        begin(Attempt.beginEarly(request, here(), age, terms));
+    }
+
+    @Override
+    public boolean isCrowdedBy(String code) {
+        return contested.isContested(code);
     }
 
     private boolean isAdmitted(Request request) {
@@ -287,6 +345,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
+        SimulatedSends real = world.gatewaysBySeed.get(request.getSeed());
+        if (real != null) {
+            return real.claim(request, first);
+        }
         world.time.sleep(world.network.latency());
         for (SimulatedNode gateway : world.nodes) {
             PendingSubmission send = gateway.sends.get(request.getSeed());
@@ -346,23 +408,20 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                         cancel(attempt);
                     }
                 }
-            } else if (holder == this && world.workload != Workload.HELD_BACK) {
-                world.time.spawn(life, () -> reportToGateway(attempt));
+            } else if (holder == this && world.workload != Workload.HELD_BACK && !attempt.waitsForKey()) {
+                world.time.spawn(life, () -> tellGateway(attempt, FirstStep.getDefaultInstance()));
             }
         }
     }
 
-    private void reportToGateway(Attempt attempt) {
-        FirstStep report = world.workload == Workload.HELD_BACK || attempt.waitsForKey()
-                ? contested.reportOf(attempt)
-                : FirstStep.getDefaultInstance();
+    private void tellGateway(Attempt attempt, FirstStep word) {
         if (world.reportDelay.isPositive()) {
             world.time.sleep(world.network.upTo(world.reportDelay));
         }
-        claim(attempt.request(), report).ifPresent(acceptance -> {
+        claim(attempt.request(), word).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
-            } else if (!acceptance.getIsDeferred()) {
+            } else {
                 cancel(attempt);
             }
         });
@@ -377,7 +436,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     @Override
     public Duration usualCpu(String code) {
-        return admission.usualCpu(code);
+        // Only a function that is known to compute is hedged.
+        return world instanceof Storm && world.workload == Workload.HELD_BACK
+                ? Duration.ofNanos(1)
+                : admission.usualCpu(code);
     }
 
     @Override
@@ -403,6 +465,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
+        attempt.announceThrough(this::announce);
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
         world.time.spawn(life, () -> {
@@ -430,7 +493,11 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         }
         var step = new Step.Yielded(((ScriptedFunction) rest).effect(), rest);
         receiver.run(Attempt.unpack(attempt.pack(), rest.encodedBytes(), here()), step);
-        return receiver.isAwake() && !world.network.loses();
+        if (receiver.isAwake() && !world.network.loses()) {
+            return true;
+        }
+        attempt.beforeCopying();
+        return false;
     }
 
     private Step compute(Attempt attempt, Supplier<Step> guest) {

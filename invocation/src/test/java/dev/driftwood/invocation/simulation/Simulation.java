@@ -38,6 +38,7 @@ abstract class Simulation {
     final SimulatedHomes homes;
     final RunRecord record;
     final SimulatedNode[] nodes;
+    final Map<Long, SimulatedSends> gatewaysBySeed = new HashMap<>();
     final Map<Long, Queue<TaskReport>> inboxesByRun = new HashMap<>();
 
     /** For the machines of the nodes that start from now on. */

@@ -24,7 +24,7 @@ class StormSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ACCEPTED_FIRST", "STARTED_EARLY", "SPLITTING", "ROUTED", "FORKING", "LOCKING"})
+    @EnumSource(names = {"ACCEPTED_FIRST", "STARTED_EARLY", "SPLITTING", "ROUTED", "FORKING", "LOCKING", "HELD_BACK"})
     void everyPromiseHoldsWhateverFails(Workload workload) {
         Set<String> steps = new ConcurrentSkipListSet<>();
         Map<String, Long> endings = Seeds.runEach(Seeds.FIRST, STORMS, seed -> {

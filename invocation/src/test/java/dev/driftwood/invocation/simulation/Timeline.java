@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,21 @@ final class Timeline implements MonotonicClock {
     public void sleep(Duration duration) {
         Fiber fiber = Objects.requireNonNull(running, "only spawned code may block");
         after(duration, () -> wake(fiber));
+        yielded.release();
+        awaitTurn(fiber);
+    }
+
+    @Override
+    public void sleepUntilDone(CompletableFuture<?> future, Duration duration) {
+        Fiber fiber = Objects.requireNonNull(running, "only spawned code may block");
+        var isAwake = new AtomicBoolean();
+        Runnable wakeOnce = () -> {
+            if (!isAwake.getAndSet(true)) {
+                wake(fiber);
+            }
+        };
+        after(duration, wakeOnce);
+        var _ = future.whenComplete((_, _) -> after(Duration.ZERO, wakeOnce));
         yielded.release();
         awaitTurn(fiber);
     }

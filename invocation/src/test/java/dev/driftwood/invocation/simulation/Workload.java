@@ -24,6 +24,6 @@ enum Workload {
     /** Machines and racks fail, and the real witness logic decides which replicas may vote. */
     FAILING_MACHINES,
 
-    /** Every send starts first, and its gateway waits for its claim, as a real one does for a client that waits. Sends age, and attempts report by the real rule. */
+    /** The real submitter takes every send. Sends age, and attempts report by the real rule. */
     HELD_BACK
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -100,6 +101,30 @@ class ExactlyOnceTest {
 
         assertThat(killed).as("it has travelled").isNotEqualTo(node("c0"));
         assertWroteOnce(reply.get(), prefix + "-old");
+    }
+
+    @Test
+    void aWaitingClientIsAnsweredOnceItsWriteIsMadeAndNobodyThenCallsItPending() throws Exception {
+        String key = "test/answered";
+        String id = idAwayFrom(key);
+        Map<String, String> arguments = new TreeMap<>(Map.of("key", key, "line", "once"));
+        InvocationReply answer;
+        List<FutureTask<InvocationReply>> later = List.of(
+                new FutureTask<>(() -> node("s1").client().find(id)),
+                new FutureTask<>(() -> node("s1").client().submitAs(id, "append", arguments)));
+
+        try (var tripwire = new Tripwire(cluster.nodes(), Step.BEFORE_THE_OUTCOME)) {
+            answer = cluster.invoke(node("c0"), id, "append", arguments);
+            var _ = tripwire.awaitStop();
+            later.forEach(Thread::startVirtualThread);
+            for (FutureTask<InvocationReply> reply : later) {
+                assertThat(reply.get().status()).isGreaterThanOrEqualTo(500);
+                assertThat(reply.get().json().path("state").asText()).isNotIn("pending", "refused");
+            }
+        }
+
+        assertWroteOnce(answer, key);
+        cluster.assertEveryNodeSays(answer);
     }
 
     @Test

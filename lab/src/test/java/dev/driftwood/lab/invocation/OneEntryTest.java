@@ -1,10 +1,12 @@
 package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.client.InvocationReply;
 import dev.driftwood.client.NodeClient;
+import dev.driftwood.invocation.home.EarlyRunKeeper;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.cluster.ClusterFixture;
@@ -39,6 +41,10 @@ class OneEntryTest {
     static void start() throws IOException {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(3, 1)));
         cluster.deployGuest("blind", "blind");
+        // Until then, holders have the notes of early runs logged.
+        await().pollDelay(EarlyRunKeeper.SURE_AFTER)
+                .atMost(TestCluster.PATIENCE)
+                .until(() -> true);
     }
 
     @ParameterizedTest
@@ -49,6 +55,24 @@ class OneEntryTest {
 
         // It saves two commands for each call. The margin is for the shards' own upkeep.
         assertThat(plain - routed).isGreaterThan(1.5 * CALLS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true,1", "true,false,1", "false,false,2"})
+    void aNamedIdTakesNoEntryBeforeItsCommit(boolean isRouted, boolean isFirstSend, int entries) {
+        NodeClient gateway = cluster.nodes().node("c0").client();
+        double before = total("driftwood_consensus_batch_count");
+        for (int call = 0; call < CALLS; call++) {
+            String output = newOutput();
+            String id = isRouted ? routedTo(output) : UUID.randomUUID().toString();
+            String arguments = arguments(output, "end", SMALL);
+            InvocationReply reply = isFirstSend
+                    ? gateway.invokeAsNew(id, "blind", arguments)
+                    : gateway.invokeAs(id, "blind", arguments);
+            assertThat(reply.succeeded()).isTrue();
+        }
+
+        assertThat((total("driftwood_consensus_batch_count") - before) / CALLS).isCloseTo(entries, within(0.4));
     }
 
     @ParameterizedTest
@@ -143,18 +167,18 @@ class OneEntryTest {
     }
 
     private static double commandsFor(String then, int size, UnaryOperator<String> idFor) {
-        double before = commands();
+        double before = total("driftwood_consensus_batch_sum");
         for (int call = 0; call < CALLS; call++) {
             String output = newOutput();
             assertThat(invoke(idFor.apply(output), output, then, size).succeeded())
                     .isTrue();
         }
-        return commands() - before;
+        return total("driftwood_consensus_batch_sum") - before;
     }
 
-    private static double commands() {
+    private static double total(String metric) {
         return cluster.nodes().nodes().stream()
-                .mapToDouble(node -> TestCluster.metric(node.client(), "driftwood_consensus_batch_sum"))
+                .mapToDouble(node -> TestCluster.metric(node.client(), metric))
                 .sum();
     }
 

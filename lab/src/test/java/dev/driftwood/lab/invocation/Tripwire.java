@@ -44,7 +44,7 @@ final class Tripwire implements AutoCloseable {
         BETWEEN_PLAN_AND_WRITE("commit.RunCommit", "roundOf"),
         BETWEEN_STAGING_AND_DECISION("home.HomeClient", "decide"),
         BETWEEN_DECISION_AND_APPLYING("commit.RunCommit", "versionsOf"),
-        BEFORE_THE_OUTCOME("home.HomeClient", "finish"),
+        BEFORE_THE_OUTCOME("home.HomeClient", "finishing"),
         BETWEEN_OUTCOME_AND_REPLY("host.CompletionNotifier", "announce");
 
         private final String type;

@@ -49,9 +49,16 @@ public final class CommandTimes {
     public final class Sent implements AutoCloseable {
         private final History history;
         private final long sentAt = nanoTime.getAsLong();
+        private boolean isIgnored;
 
         private Sent(History history) {
             this.history = history;
+        }
+
+        /** For a command that its leader puts off on purpose. */
+        public void ignore() {
+            isIgnored = true;
+            history.forget(this);
         }
 
         public void noteAnswer() {
@@ -81,6 +88,9 @@ public final class CommandTimes {
         }
 
         synchronized void learnFrom(Sent command, boolean isAnswered) {
+            if (command.isIgnored) {
+                return;
+            }
             long now = nanoTime.getAsLong();
             long taken = now - command.sentAt;
             long before = now - learntAt < LONG_MEMORY_NANOS ? nanos : 0;

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -24,7 +25,8 @@ import java.util.function.Supplier;
  * Puts many commands in one entry, since an entry costs far more than a command. A lone command goes at once; those that
  * arrive while an entry is being committed share the next. While the node is busy, a group with several writers
  * also leaves a gap between its entries, so that more of them do. And where slow disks make an entry take seconds, even a
- * lone command waits a moment, or those that came just after it would take twice as long.
+ * lone command waits a moment, or those that came just after it would take twice as long. A command that rides along
+ * starts no entry until it has waited in vain for another to.
  *
  * <p>Why a failure is named rightly: a command leaves the queue either into an entry or back to its caller, under one
  * lock. Only the second, or an entry that was refused before it reached the log, counts as not applied. A command returns
@@ -45,7 +47,7 @@ final class BatchingProposer {
         CompletableFuture<List<Reply>> commit(Batch batch);
     }
 
-    private record Waiting(Command command, Deadline deadline, CompletableFuture<Reply> result) {
+    private record Waiting(Command command, Deadline deadline, CompletableFuture<Reply> result, AtomicBoolean isDue) {
         int bytes() {
             return command.getBody().size() + COMMAND_OVERHEAD_BYTES;
         }
@@ -77,8 +79,12 @@ final class BatchingProposer {
     }
 
     Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        var waiting = new Waiting(command, deadline, new CompletableFuture<>());
-        if (enqueue(waiting)) {
+        var waiting = new Waiting(command, deadline, new CompletableFuture<>(), new AtomicBoolean());
+        enqueue(waiting);
+        if (command.getRidesAlong()) {
+            var _ = deadline.atMost(Groups.LONGEST_WAIT_FOR_AN_ENTRY).awaitDone(waiting.result);
+        }
+        if (fallDue(waiting)) {
             Duration forCompany = linger.get();
             if (forCompany.compareTo(nextEntry.remaining()) > 0) {
                 nextEntry = Deadline.after(forCompany);
@@ -112,15 +118,19 @@ final class BatchingProposer {
         }
     }
 
-    /** Returns whether the caller must see to the next entry. */
-    private synchronized boolean enqueue(Waiting waiting) throws NotApplied {
+    private synchronized void enqueue(Waiting waiting) throws NotApplied {
         if (queuedBytes + waiting.bytes() > MAX_QUEUED_BYTES) {
             throw new NotApplied("the leader has too many commands waiting");
         }
         queue.add(waiting);
         queuedBytes += waiting.bytes();
-        boolean first = !draining;
-        draining = true;
+    }
+
+    /** Returns whether the caller must see to the next entry. */
+    private synchronized boolean fallDue(Waiting waiting) {
+        waiting.isDue.set(true);
+        boolean first = !draining && queue.contains(waiting);
+        draining |= first;
         return first;
     }
 
@@ -156,7 +166,7 @@ final class BatchingProposer {
                 putBackDeferred(entry, results);
             }
             turn.release();
-            if (endEntry(entry.size(), afterGap)) {
+            if (endEntry(entry, afterGap)) {
                 commitNextEntryLater();
             }
             for (int i = 0; i < entry.size(); i++) {
@@ -185,8 +195,11 @@ final class BatchingProposer {
     }
 
     /** Returns whether more commands are waiting. A lone writer would gain no company by a gap, nor would a backlog. */
-    private synchronized boolean endEntry(int commands, Deadline afterGap) {
-        draining = !queue.isEmpty();
+    private synchronized boolean endEntry(List<Waiting> entry, Deadline afterGap) {
+        long commands = entry.stream()
+                .filter(waiting -> !waiting.command.getRidesAlong())
+                .count();
+        draining = queue.stream().anyMatch(waiting -> waiting.isDue.get());
         if ((draining || commands > 1) && queuedBytes < WORTH_AN_ENTRY_BYTES) {
             nextEntry = afterGap;
         }

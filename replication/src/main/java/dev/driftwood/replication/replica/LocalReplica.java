@@ -393,8 +393,9 @@ public final class LocalReplica implements Replica {
     }
 
     private boolean mayWait(Command command) {
-        return command.getMachine() != SplitState.SPLIT_STEP
-                && host.machines().get(command.getMachine()).mayWaitForCompany(command.getBody());
+        return command.getRidesAlong()
+                || (command.getMachine() != SplitState.SPLIT_STEP
+                        && host.machines().get(command.getMachine()).mayWaitForCompany(command.getBody()));
     }
 
     private CompletableFuture<List<Reply>> commit(Batch batch) {

@@ -151,6 +151,9 @@ public final class GroupRouter {
     /** It waits for as long as the leader may still commit the command, since another copy would only queue behind this one. */
     private Reply proposeAt(NodeId leader, GroupId group, Request request, Deadline deadline) throws CallFailed {
         try (var sent = host.liveness().commandTimes().begin(group)) {
+            if (request.getCommand().getRidesAlong()) {
+                sent.ignore();
+            }
             var reply = host.transport().callAsync(leader, GroupRequestService.PROPOSE, request, deadline);
             Deadline patience = Deadline.after(PATIENCE_WITH_A_LEADER);
             Deadline trust = patience;

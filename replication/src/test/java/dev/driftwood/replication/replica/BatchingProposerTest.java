@@ -1,11 +1,13 @@
 package dev.driftwood.replication.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FormatVersion;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
@@ -136,6 +138,37 @@ class BatchingProposerTest {
         }
         assertThat(applied).isEqualTo(commands);
         assertThat(sizes).containsExactly(1, 10, 4, 4, 4, 2);
+    }
+
+    @Test
+    void aCommandThatRidesAlongSharesTheNextEntryOrAtLastGetsItsOwn() throws Exception {
+        mayCommit.release(3);
+        Command rider = Command.newBuilder()
+                .setBody(ByteString.copyFromUtf8("rider"))
+                .setRidesAlong(true)
+                .build();
+        MonotonicClock companyComes = new MonotonicClock() {
+            @Override
+            public long nanos() {
+                return System.nanoTime();
+            }
+
+            @Override
+            public void sleep(Duration time) {}
+
+            @Override
+            public void sleepUntilDone(CompletableFuture<?> future, Duration time) {
+                assertThat(logged).isEmpty();
+                assertThatCode(() -> propose("next", Duration.ofMinutes(1))).doesNotThrowAnyException();
+            }
+        };
+
+        var _ = proposer.propose(rider, Deadline.after(companyComes, Duration.ofMinutes(1)));
+        assertThat(logged).containsExactly("rider", "next");
+        assertThat(begun.drainPermits()).isOne();
+
+        var _ = proposer.propose(rider, Deadline.after(Duration.ofMinutes(1)));
+        assertThat(begun.drainPermits()).isOne();
     }
 
     private String propose(String body, Duration patience) throws NotApplied, OutcomeUnknown {
