@@ -56,7 +56,7 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay, Supplier<Durati
         return Duration.ofNanos(Math.min(LONGEST_LINGER.toNanos(), slowSync.toNanos() / SYNC_OVER_LINGER));
     }
 
-    /** Whether followers may be sent their entries, and told of commits, in batches. See {@link AppenderScheduler}. */
+    /** Whether the spare follower may be sent its entries in batches. See {@link AppenderScheduler}. */
     boolean batchesForFollowers() {
         return gap().isPositive() || roundGap().isPositive();
     }

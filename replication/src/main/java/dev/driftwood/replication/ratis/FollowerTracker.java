@@ -299,10 +299,6 @@ final class FollowerTracker {
     }
 
     /** Nothing is put off while the group's members are changing. */
-    boolean isBatching(RaftServer.Division division) {
-        return host.batching().batchesForFollowers() && hasSettledMembers(division);
-    }
-
     private boolean hasSettledMembers(RaftServer.Division division) {
         return division.getRaftConf().getLogEntryIndex() <= state.context().index();
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -49,7 +50,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
-    private final ReplicaHost host;
+    private static final int LARGEST_APPEND_APPLIED_LATER_BYTES = 32 << 10;
+
+private final ReplicaHost host;
     private final ReplicaDatabase state;
     private final Path checkpoints;
     private final FollowerTracker followers;
@@ -92,10 +95,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         if (SoleVoterCommitGuard.isAlone(host.self(), follower.division(), state)) {
             committed = Math.min(committed, state.applied().getIndex());
         }
-        boolean canWait =
-                request.getEntriesCount() > 0 && committed < reach && followers.isBatching(follower.division());
-        request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
-
+        request.setLeaderCommit(committed);
         Envelope answer = append(node, follower, request.build());
         var reply = AppendEntriesReplyProto.parseFrom(bodyOf(answer));
         if (answer.getLacksState() && reply.getResult() != AppendResult.NOT_LEADER) {
@@ -252,7 +252,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                     .setFirstNeeded(followers.firstNeeded(true))
                     .setRoundGapMillis((int) followers.roundGap().toMillis())
                     .setIsCatchUp(message instanceof AppendEntriesRequestProto append && isCatchUp(peer, append))
-                    .setSettlesDoubt(kind == Envelope.Kind.APPEND && followers.isNeededToSettleDoubt(peer))
+                    .setMayApplyLater(message instanceof AppendEntriesRequestProto append && mayApplyLater(append))
+.setSettlesDoubt(kind == Envelope.Kind.APPEND && followers.isNeededToSettleDoubt(peer))
                     .build();
             Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);
@@ -262,6 +263,16 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             followers.noteFailedCall(peer);
             throw undelivered(e);
         }
+    }
+
+    /** Followers act on the map, on a change of members and on a split. Several entries, or a large one, need no company. */
+    private boolean mayApplyLater(AppendEntriesRequestProto append) {
+        return append.getEntriesCount() == 1
+                && append.getSerializedSize() <= LARGEST_APPEND_APPLIED_LATER_BYTES
+                && state.context().group() instanceof ShardId
+                && append.getPreviousLog().getIndex() > state.context().roster().index()
+                && append.getEntries(0).hasStateMachineLogEntry()
+                && !state.lineage().isFrozen();
     }
 
     private boolean isCatchUp(NodeId peer, AppendEntriesRequestProto append) {

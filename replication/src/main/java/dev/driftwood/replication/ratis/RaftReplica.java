@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.ratis.patches.ApplierScheduler;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 
 import dev.driftwood.base.Deadline;
@@ -60,7 +61,8 @@ public final class RaftReplica implements AutoCloseable {
 
     private final ReplicaDatabase state;
     private final RatisStateMachine applier;
-    private final ForkDetector forks;
+    private final ApplierScheduler applying;
+ private final ForkDetector forks;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final DivisionInfo info;
@@ -124,7 +126,7 @@ public final class RaftReplica implements AutoCloseable {
             }
             server.start();
             IdleWakeUpPatch.stopPauseMonitor(server);
-            IdleWakeUpPatch.stopPollingForCommits(division);
+            applying = IdleWakeUpPatch.scheduleApplier(division);
             IdleWakeUpPatch.finishAppendsInPlace(division);
             checkCarriesOnFrom(applied, division.getRaftLog());
         } catch (IOException | RuntimeException e) {
@@ -276,6 +278,11 @@ public final class RaftReplica implements AutoCloseable {
         }
     }
 
+    /** Whether it knows that the entry is committed. */
+    public boolean hasCommitted(long index) {
+        return division.getRaftLog().getLastCommittedIndex() >= index;
+    }
+
     /** Waits for the leader to send an entry of its own term that it has said to be committed, and has that applied. */
     public void hearOnceHeld(NodeId leader, LogPosition committed, Deadline deadline) {
         if (TimeoutScheduler.awaitUntil(
@@ -289,7 +296,7 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     public boolean awaitApplied(long index, Deadline deadline) {
-        return applier.awaitApplied(index, deadline);
+        return hasApplied(index) || applying.whileAwaited(() -> applier.awaitApplied(index, deadline));
     }
 
     /** The size of all the commands applied since it was opened. */
@@ -304,6 +311,11 @@ public final class RaftReplica implements AutoCloseable {
             leaderIsOverdueAt = Deadline.after(LEADERS_SILENCE);
             applier.catchUp()
                     .aimAt(request.getProgress().getLastIndex(), state.applied().getIndex());
+        }
+        if (request.getMayApplyLater()) {
+            applying.allowDelay();
+        } else {
+            applying.applyNow();
         }
         return inbound.receive(sender, request, deadline);
     }
@@ -323,9 +335,10 @@ public final class RaftReplica implements AutoCloseable {
         return applier.isQuiet();
     }
 
-    /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code heartbeats}. */
+    /** A follower applies what it has put off. A leader sends the heartbeats that would soon be due, or leaves them to {@code heartbeats}. */
     public void beatEarly(BatchedHeartbeats heartbeats) {
-        leadership.beatEarly(heartbeats);
+        applying.applyNow();
+ leadership.beatEarly(heartbeats);
     }
 
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */
@@ -397,7 +410,8 @@ public final class RaftReplica implements AutoCloseable {
     public void close() throws IOException {
         inbound.shutIf(() -> true);
         applier.expectClosing();
-        StuckClosePatch.stopApplying(division);
+ StuckClosePatch.stopApplying(division);
+ applying.applyNow();
         division.close();
         // If Ratis had begun to close by itself, that returned at once.
         Deadline deadline = Deadline.after(CLOSING_TIMEOUT);

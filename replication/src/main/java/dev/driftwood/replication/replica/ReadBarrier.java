@@ -128,7 +128,9 @@ final class ReadBarrier {
             return false;
         }
         Deadline deadline = round.atMost(CATCH_UP_TIMEOUT);
-        Thread.startVirtualThread(() -> raft.hearOnceHeld(leader, commit, deadline));
+        if (!raft.hasCommitted(commit.index())) {
+Thread.startVirtualThread(() -> raft.hearOnceHeld(leader, commit, deadline));
+}
         return raft.awaitApplied(commit.index(), deadline);
     }
 

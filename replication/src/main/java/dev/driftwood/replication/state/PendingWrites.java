@@ -1,5 +1,7 @@
 package dev.driftwood.replication.state;
 
+import org.rocksdb.WriteBatch;
+import org.rocksdb.AbstractWriteBatch;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -25,7 +27,7 @@ import org.rocksdb.WriteOptions;
 /**
  * The database as one entry has changed it so far. Its commands keep coming back to the same few rows, such as counters
  * and the head of a popular key. Each row is therefore read from RocksDB once and written to it once, unless a scan has
- * to see it sooner. For the one thread that applies entries.
+ * to see it sooner. One thread uses it at a time.
  *
  * <p>It counts the memory that the entry holds. The count follows from the commands and the rows alone, so all replicas find
  * the entry full at the same point.
@@ -38,7 +40,9 @@ final class PendingWrites implements AutoCloseable {
     private static final int ROW_OVERHEAD_BYTES = 160;
 
     private final RocksDB db;
-    private final WriteBatchWithIndex batch = new WriteBatchWithIndex(true);
+    
+/** Only an entry that scans needs the index. */
+private @Nullable WriteBatchWithIndex indexed;
 
     /** Every row that was written, or was read before the entry was full. Empty stands for absent. */
     private final Map<ByteString, Optional<ByteString>> known = new HashMap<>();
@@ -60,7 +64,7 @@ final class PendingWrites implements AutoCloseable {
         this.db = db;
     }
 
-    /** For commands that are tried out, and then thrown away. */
+    /** For commands that are tried out before they are logged. */
     static PendingWrites onTrial(RocksDB db) {
         var pending = new PendingWrites(db);
         pending.checked = new HashSet<>();
@@ -140,22 +144,36 @@ final class PendingWrites implements AutoCloseable {
 
     /** It sees only those writes that were {@link #reveal revealed} before each of its steps. */
     RocksIterator over(RocksIterator base, ReadOptions bounds) {
-        return batch.newIteratorWithBase(base, bounds);
+        return indexed().newIteratorWithBase(base, bounds);
+    }
+
+    private WriteBatchWithIndex indexed() {
+        if (indexed == null) {
+            indexed = new WriteBatchWithIndex(true);
+        }
+        return indexed;
     }
 
     void reveal(byte[] from, byte[] to) {
         if (!notInBatch.isEmpty() && Arrays.compareUnsigned(from, to) < 0) {
-            moveToBatch(notInBatch.subMap(from, to));
+            move(notInBatch.subMap(from, to), indexed());
         }
     }
 
     /** All or nothing. */
     void commit(WriteOptions options) throws RocksDBException {
-        moveToBatch(notInBatch);
-        db.write(options, batch);
+        if (indexed != null) {
+ move(notInBatch, indexed);
+ db.write(options, indexed);
+ return;
+ }
+ try (var batch = new WriteBatch()) {
+ move(notInBatch, batch);
+ db.write(options, batch);
+ }
     }
 
-    private void moveToBatch(Map<byte[], Optional<ByteString>> rows) {
+    private static void move(Map<byte[], Optional<ByteString>> rows, AbstractWriteBatch batch) {
         try {
             for (var row : rows.entrySet()) {
                 if (row.getValue().isPresent()) {
@@ -172,6 +190,8 @@ final class PendingWrites implements AutoCloseable {
 
     @Override
     public void close() {
-        batch.close();
+        if (indexed != null) {
+indexed.close();
+}
     }
 }

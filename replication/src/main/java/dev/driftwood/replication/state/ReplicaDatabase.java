@@ -1,5 +1,7 @@
 package dev.driftwood.replication.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -68,6 +70,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final ParityWriter parity;
     private final RowCache rows;
     private final boolean bearsDamage;
+private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>();
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
 
     /** Changes together with the database, under this object's monitor. */
@@ -82,6 +85,18 @@ public final class ReplicaDatabase implements AutoCloseable {
 
         SplitState lineage() {
             return new SplitState(applied.getFamily());
+        }
+    }
+
+    /** Machines are deterministic, so the same commands at the same index, from the same state, have the same effects. */
+    private record Trial(Mark start, List<Command> commands, PendingWrites effects, List<Reply> replies) implements AutoCloseable {
+        boolean isOf(Mark state, long index, List<Command> entry) {
+            return start.equals(state) && index == state.applied.getIndex() + 1 && commands.equals(entry);
+        }
+
+        @Override
+        public void close() {
+            effects.close();
         }
     }
 
@@ -187,6 +202,12 @@ public final class ReplicaDatabase implements AutoCloseable {
                                 commands.stream().map(Command::getBody).toList()))
                         .build(),
                 context().roster());
+        try (Trial tried = lastTrial.getAndSet(null)) {
+            if (tried != null && tried.isOf(mark, index, commands)) {
+                commit(tried.effects, next);
+                return tried.replies;
+            }
+        }
         var replies = new ArrayList<Reply>(commands.size());
         try (var pending = new PendingWrites(db)) {
             for (Command command : commands) {
@@ -204,10 +225,7 @@ public final class ReplicaDatabase implements AutoCloseable {
                                             .setResult(ByteString.EMPTY)
                                             .build());
                 } else {
-                    ApplyContext context = next.context;
-                    replies.add(
-                            next.lineage().turnAway(command).orElseGet(() -> run(command, pending, context, machines)));
-                    pending.hold(replies.getLast().getResult().size());
+                    replies.add(run(command, pending, next, machines));
                 }
             }
             commit(pending, next);
@@ -216,8 +234,8 @@ public final class ReplicaDatabase implements AutoCloseable {
     }
 
     /**
-     * Applies the commands as the next entry, and throws their effects away. Returns the place of the first that needs a damaged
-     * row.
+     * Applies the commands as the next entry, but only on trial. Returns the place of the first that needs a damaged row. If none does, and
+     * they do become the next entry, {@link #apply} takes their effects from here.
      *
      * @throws NotApplied if the damage is news, so that the state may yet be mended, or if it fails while an entry is applied
      */
@@ -227,30 +245,32 @@ public final class ReplicaDatabase implements AutoCloseable {
                 group,
                 start.applied.toBuilder().setIndex(start.applied.getIndex() + 1).build(),
                 start.context.roster());
-        int place = 0;
+        var replies = new ArrayList<Reply>(commands.size());
         handle.acquire();
-        try (var pending = PendingWrites.onTrial(db)) {
-            for (; place < commands.size() && !pending.isFull(); place++) {
-                Command command = commands.get(place);
-                if (command.getMachine() != SplitState.SPLIT_STEP
-                        && next.lineage().turnAway(command).isEmpty()) {
-                    pending.hold(run(command, pending, next.context, machines)
-                            .getResult()
-                            .size());
-                }
+        var trial = new Trial(start, commands, PendingWrites.onTrial(db), replies);
+        try {
+            boolean isWhole = true;
+            for (Command command : commands) {
+                boolean splits = command.getMachine() == SplitState.SPLIT_STEP;
+                isWhole &= !splits;
+                replies.add(splits || trial.effects.isFull() ? DEFERRED : run(command, trial.effects, next, machines));
             }
+            trial = isWhole ? lastTrial.getAndSet(trial) : trial;
             return OptionalInt.empty();
         } catch (DamagedReplicaException e) {
             requireStillAt(start);
             if (!bearsDamage) {
                 throw condemn(e);
             }
-            return OptionalInt.of(place);
+            return OptionalInt.of(replies.size());
         } catch (RuntimeException | Error e) {
             requireStillAt(start);
             throw FatalError.stop("cannot apply a command after " + context(), e);
-        } finally {
-            handle.release();
+} finally {
+if (trial != null) {
+trial.close();
+}
+handle.release();
         }
     }
 
@@ -261,12 +281,16 @@ public final class ReplicaDatabase implements AutoCloseable {
         }
     }
 
-    private Reply run(Command command, PendingWrites pending, ApplyContext context, MachineRegistry machines) {
-        try (var table = new RocksTable(db, latest, pending, command)) {
-            return Reply.newBuilder()
-                    .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, context))
-                    .build();
-        }
+    private Reply run(Command command, PendingWrites pending, Mark next, MachineRegistry machines) {
+        Reply reply = next.lineage().turnAway(command).orElseGet(() -> {
+            try (var table = new RocksTable(db, latest, pending, command)) {
+                return Reply.newBuilder()
+                        .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, next.context))
+                        .build();
+            }
+        });
+        pending.hold(reply.getResult().size());
+        return reply;
     }
 
     private Mark split(Command step, Mark before, PendingWrites pending, MachineRegistry machines) {
@@ -400,6 +424,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     public void close() {
         rows.invalidate(List.of());
         files.cancelAndClose();
+Optional.ofNullable(lastTrial.getAndSet(null)).ifPresent(Trial::close);
         latest.close();
     }
 

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>And a majority is enough to commit. So one follower is the {@link Spare}, and is sent an entry only once that is committed, which
  * saves it a round of its witnesses. If an entry does not commit without it, it is called on, and the
  * follower that was too slow becomes the spare. While the node is busy the spare gets its entries a few times a second,
- * many at once. The other follower hears of commits no more often than that, so it too
- * applies many entries at once, while the code and the rows that they need are in its caches.
+ * many at once.
  *
  * <p>A follower that is starved of CPU is sent one message every {@link #STARVED_INTERVAL}, for as long as the group has a
  * majority without it. That leaves its CPU to the groups that have none.
@@ -63,11 +62,6 @@ public final class AppenderScheduler extends AwaitForSignal {
 
     private Deadline overdue = Deadline.after(Duration.ZERO);
 
-    /** Nor do others use these: the commit index that the follower was last told, and until when that will do. */
-    private long toldCommit = -1;
-
-    private Deadline newsDue = Deadline.after(Duration.ZERO);
-
     private enum Sleep {
         UNTIL_AN_ENTRY,
         UNTIL_AN_UNCOMMITTED_ENTRY,
@@ -98,15 +92,6 @@ public final class AppenderScheduler extends AwaitForSignal {
         } finally {
             sleeper = null;
         }
-    }
-
-    /** The commit index to put in a message. It may be an old one if {@code canWait}. For the appender's thread. */
-    public long commitToTell(long committed, boolean canWait) {
-        if (!canWait || newsDue.hasPassed()) {
-            toldCommit = committed;
-            newsDue = Deadline.after(LONGEST_LAG);
-        }
-        return Math.min(toldCommit, committed);
     }
 
     /** Has the follower sent all that is in the log now. */

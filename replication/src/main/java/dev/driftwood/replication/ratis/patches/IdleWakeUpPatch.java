@@ -43,6 +43,8 @@ public final class IdleWakeUpPatch {
     private static final Field EXECUTOR = field(SERVER, "serverExecutor");
     private static final Field APPENDER_SIGNAL = field(LogAppenderBase.class, "eventAwaitForSignal");
 
+    private static final Duration TIME_TO_REPLACE_A_SIGNAL = Duration.ofSeconds(2);
+
     private IdleWakeUpPatch() {}
 
     /**
@@ -53,13 +55,13 @@ public final class IdleWakeUpPatch {
         ((JvmPauseMonitor) read(PAUSE_MONITOR, server)).stop();
     }
 
-    /**
-     * The thread that applies entries looks for them ten times a second, because its signal is lost if it comes just
-     * before the wait. Given a signal that is remembered, it can sleep.
-     */
-    public static void stopPollingForCommits(RaftServer.Division division) {
-        Object updater = RatisInternals.applyingThreadOf(division);
-        write(UPDATER_SIGNAL, updater, new RememberedSignal(updater));
+    /** Puts the thread that applies entries under a scheduler. */
+    public static ApplierScheduler scheduleApplier(RaftServer.Division division) {
+        var scheduler = new ApplierScheduler(
+                () -> division.getInfo().isFollower() && division.getInfo().isAlive(),
+                Deadline.after(TIME_TO_REPLACE_A_SIGNAL));
+        write(UPDATER_SIGNAL, RatisInternals.applyingThreadOf(division), scheduler);
+        return scheduler;
     }
 
     /**
@@ -86,34 +88,6 @@ public final class IdleWakeUpPatch {
         var timer = (Optional<?>) call(RESTART_TIMER, division, PLAIN_NEWS);
         timer.ifPresent(running -> write(LAST_CALL, running, in(later)));
         return timer.isPresent();
-    }
-
-    private static final class RememberedSignal extends AwaitForSignal {
-        /** Covers a signal that went to the object which this one replaced. */
-        private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
-
-        private final Deadline replacing = Deadline.after(FIRST_WAIT);
-        private final Semaphore signals = new Semaphore(0);
-
-        RememberedSignal(Object name) {
-            super(name);
-        }
-
-        @Override
-        public boolean await(long time, TimeUnit unit) throws InterruptedException {
-            if (replacing.hasPassed()) {
-                signals.acquire();
-            } else {
-                var _ = signals.tryAcquire(replacing.remainingNanos(), TimeUnit.NANOSECONDS);
-            }
-            signals.drainPermits();
-            return true;
-        }
-
-        @Override
-        public void signal() {
-            signals.release();
-        }
     }
 
     private static Timestamp in(Duration time) {
