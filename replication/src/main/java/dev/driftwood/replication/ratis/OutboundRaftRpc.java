@@ -1,10 +1,10 @@
 package dev.driftwood.replication.ratis;
 
-import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Envelope;
@@ -52,7 +52,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
 
     private static final int LARGEST_APPEND_APPLIED_LATER_BYTES = 32 << 10;
 
-private final ReplicaHost host;
+    private final ReplicaHost host;
     private final ReplicaDatabase state;
     private final Path checkpoints;
     private final FollowerTracker followers;
@@ -253,7 +253,7 @@ private final ReplicaHost host;
                     .setRoundGapMillis((int) followers.roundGap().toMillis())
                     .setIsCatchUp(message instanceof AppendEntriesRequestProto append && isCatchUp(peer, append))
                     .setMayApplyLater(message instanceof AppendEntriesRequestProto append && mayApplyLater(append))
-.setSettlesDoubt(kind == Envelope.Kind.APPEND && followers.isNeededToSettleDoubt(peer))
+                    .setSettlesDoubt(kind == Envelope.Kind.APPEND && followers.isNeededToSettleDoubt(peer))
                     .build();
             Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.ratis;
 
-import dev.driftwood.replication.ratis.patches.ApplierScheduler;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 
 import dev.driftwood.base.Deadline;
@@ -10,6 +9,7 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
+import dev.driftwood.replication.ratis.patches.ApplierScheduler;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
 import dev.driftwood.replication.ratis.patches.LogSyncListenerPatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
@@ -62,7 +62,7 @@ public final class RaftReplica implements AutoCloseable {
     private final ReplicaDatabase state;
     private final RatisStateMachine applier;
     private final ApplierScheduler applying;
- private final ForkDetector forks;
+    private final ForkDetector forks;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final DivisionInfo info;
@@ -143,7 +143,7 @@ public final class RaftReplica implements AutoCloseable {
         inbound = new InboundRaftGate(host, division, segments, voteGuard, configurations, pause);
         leadership = new LeaderOperations(folder.group(), division, applier, followers);
         soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard, folder.savedMark());
-        LogSyncListenerPatch.afterEachSync(division.getRaftLog(), () -> {
+        LogSyncListenerPatch.afterEachSync(division, () -> {
             if (info.isLeader()) {
                 applier.catchUp()
                         .aimAt(
@@ -338,7 +338,7 @@ public final class RaftReplica implements AutoCloseable {
     /** A follower applies what it has put off. A leader sends the heartbeats that would soon be due, or leaves them to {@code heartbeats}. */
     public void beatEarly(BatchedHeartbeats heartbeats) {
         applying.applyNow();
- leadership.beatEarly(heartbeats);
+        leadership.beatEarly(heartbeats);
     }
 
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */
@@ -410,8 +410,8 @@ public final class RaftReplica implements AutoCloseable {
     public void close() throws IOException {
         inbound.shutIf(() -> true);
         applier.expectClosing();
- StuckClosePatch.stopApplying(division);
- applying.applyNow();
+        StuckClosePatch.stopApplying(division);
+        applying.applyNow();
         division.close();
         // If Ratis had begun to close by itself, that returned at once.
         Deadline deadline = Deadline.after(CLOSING_TIMEOUT);

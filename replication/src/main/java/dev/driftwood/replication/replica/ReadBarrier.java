@@ -129,8 +129,8 @@ final class ReadBarrier {
         }
         Deadline deadline = round.atMost(CATCH_UP_TIMEOUT);
         if (!raft.hasCommitted(commit.index())) {
-Thread.startVirtualThread(() -> raft.hearOnceHeld(leader, commit, deadline));
-}
+            Thread.startVirtualThread(() -> raft.hearOnceHeld(leader, commit, deadline));
+        }
         return raft.awaitApplied(commit.index(), deadline);
     }
 

@@ -58,6 +58,11 @@ public final class DiskReserve {
     /** A node's tables go on growing after its groups have stopped, by what they have yet to flush and to compact. */
     private static final long CRITICAL_BELOW_BYTES = RocksMemoryBudget.LARGEST_COMPACTION_BYTES;
 
+    /** No disk takes so many bytes between two looks. */
+    private static final long AMPLE_BYTES = 8L << 30;
+
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(150);
+
     private final long reserveBytes;
     private final long criticalBytes;
     private volatile long lastUsableBytes;
@@ -66,6 +71,7 @@ public final class DiskReserve {
     private final Ballast lastBallast;
     private final Path folder;
     private volatile boolean full;
+    private volatile Deadline nextLook = Deadline.after(Duration.ZERO);
     private Deadline nextReplenishing = Deadline.after(Duration.ZERO);
     private Deadline nextSlice = Deadline.after(Duration.ZERO);
 
@@ -129,9 +135,12 @@ public final class DiskReserve {
         return usableBytes() - bytes < FULL_BELOW_BYTES;
     }
 
-    /** Whether all commands must be refused. It looks at the disk, which takes a few microseconds. */
+    /** Whether all commands must be refused. It looks at the disk, unless that has just had ample room. */
     public boolean isFull() {
-        keepRoomForVotes();
+        if (full || lastUsableBytes < AMPLE_BYTES || nextLook.hasPassed()) {
+            nextLook = Deadline.after(LOOK_INTERVAL);
+            keepRoomForVotes();
+        }
         return full;
     }
 

@@ -1,7 +1,5 @@
 package dev.driftwood.replication.state;
 
-import org.rocksdb.WriteBatch;
-import org.rocksdb.AbstractWriteBatch;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -17,10 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractWriteBatch;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBatchWithIndex;
 import org.rocksdb.WriteOptions;
 
@@ -40,9 +40,9 @@ final class PendingWrites implements AutoCloseable {
     private static final int ROW_OVERHEAD_BYTES = 160;
 
     private final RocksDB db;
-    
-/** Only an entry that scans needs the index. */
-private @Nullable WriteBatchWithIndex indexed;
+
+    /** Only an entry that scans needs the index. */
+    private @Nullable WriteBatchWithIndex indexed;
 
     /** Every row that was written, or was read before the entry was full. Empty stands for absent. */
     private final Map<ByteString, Optional<ByteString>> known = new HashMap<>();
@@ -163,14 +163,14 @@ private @Nullable WriteBatchWithIndex indexed;
     /** All or nothing. */
     void commit(WriteOptions options) throws RocksDBException {
         if (indexed != null) {
- move(notInBatch, indexed);
- db.write(options, indexed);
- return;
- }
- try (var batch = new WriteBatch()) {
- move(notInBatch, batch);
- db.write(options, batch);
- }
+            move(notInBatch, indexed);
+            db.write(options, indexed);
+            return;
+        }
+        try (var batch = new WriteBatch()) {
+            move(notInBatch, batch);
+            db.write(options, batch);
+        }
     }
 
     private static void move(Map<byte[], Optional<ByteString>> rows, AbstractWriteBatch batch) {
@@ -191,7 +191,7 @@ private @Nullable WriteBatchWithIndex indexed;
     @Override
     public void close() {
         if (indexed != null) {
-indexed.close();
-}
+            indexed.close();
+        }
     }
 }

@@ -1,7 +1,5 @@
 package dev.driftwood.replication.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -27,10 +25,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -70,7 +70,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final ParityWriter parity;
     private final RowCache rows;
     private final boolean bearsDamage;
-private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>();
+    private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>();
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
 
     /** Changes together with the database, under this object's monitor. */
@@ -89,7 +89,8 @@ private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>
     }
 
     /** Machines are deterministic, so the same commands at the same index, from the same state, have the same effects. */
-    private record Trial(Mark start, List<Command> commands, PendingWrites effects, List<Reply> replies) implements AutoCloseable {
+    private record Trial(Mark start, List<Command> commands, PendingWrites effects, List<Reply> replies)
+            implements AutoCloseable {
         boolean isOf(Mark state, long index, List<Command> entry) {
             return start.equals(state) && index == state.applied.getIndex() + 1 && commands.equals(entry);
         }
@@ -247,7 +248,7 @@ private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>
                 start.context.roster());
         var replies = new ArrayList<Reply>(commands.size());
         handle.acquire();
-        var trial = new Trial(start, commands, PendingWrites.onTrial(db), replies);
+        var trial = new Trial(start, List.copyOf(commands), PendingWrites.onTrial(db), replies);
         try {
             boolean isWhole = true;
             for (Command command : commands) {
@@ -266,11 +267,11 @@ private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>
         } catch (RuntimeException | Error e) {
             requireStillAt(start);
             throw FatalError.stop("cannot apply a command after " + context(), e);
-} finally {
-if (trial != null) {
-trial.close();
-}
-handle.release();
+        } finally {
+            if (trial != null) {
+                trial.close();
+            }
+            handle.release();
         }
     }
 
@@ -424,7 +425,7 @@ handle.release();
     public void close() {
         rows.invalidate(List.of());
         files.cancelAndClose();
-Optional.ofNullable(lastTrial.getAndSet(null)).ifPresent(Trial::close);
+        Optional.ofNullable(lastTrial.getAndSet(null)).ifPresent(Trial::close);
         latest.close();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.NotApplied;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +110,58 @@ class ReplicaDatabaseTest {
                             machines))
                     .map(reply -> reply.getResult().toStringUtf8())
                     .containsExactly("V37 V37", "V40 V40", "V42 V42");
+        }
+    }
+
+    /** One database applies every entry afresh, as a follower does. The other is a leader whose proposals are sometimes overtaken. */
+    @Test
+    void aTrialsEffectsAreTakenOnlyByTheEntryThatWasTriedAndEqualThoseOfAFollower() throws Exception {
+        var random = new Random(11);
+        var runs = new AtomicInteger();
+        var counting = new MachineRegistry();
+        counting.register(new ReplicatedMachine() {
+            @Override
+            public MachineId id() {
+                return new MachineId(1);
+            }
+
+            @Override
+            public ByteString apply(ByteString command, Table table, ApplyContext context) {
+                runs.incrementAndGet();
+                return machines.get(1)
+                        .apply(command, table, context)
+                        .concat(ByteString.copyFromUtf8("@" + context.index()));
+            }
+
+            @Override
+            public ByteString query(ByteString query, TableView table, ApplyContext context) {
+                return query;
+            }
+        });
+        try (var leader = new ReplicaDatabase(GroupId.MAP, folder.resolve("leader"), memory);
+                var follower = new ReplicaDatabase(GroupId.MAP, folder.resolve("follower"), memory)) {
+            for (int round = 0; round < 300; round++) {
+                List<Command> tried = List.of(command(1, random.nextInt()), command(1, random.nextInt()));
+                assertThat(leader.firstToMeetDamage(tried, counting)).isEmpty();
+                int fate = round % 4;
+                long index = leader.applied().getIndex() + (fate == 1 ? 2 : 1);
+                if (fate == 2) {
+                    for (ReplicaDatabase each : List.of(leader, follower)) {
+                        each.applyConfiguration(1, index, ByteString.EMPTY, CommittedMembers.UNKNOWN);
+                    }
+                    index++;
+                }
+                List<Command> logged = fate == 3 ? tried.reversed() : tried;
+
+                List<Reply> expected = follower.apply(1, index, logged, counting);
+                runs.set(0);
+                assertThat(leader.apply(1, index, logged, counting)).isEqualTo(expected);
+
+                assertThat(runs).hasValue(fate == 0 ? 0 : logged.size());
+                assertThat(leader.applied()).isEqualTo(follower.applied());
+                List<TableView.Entry> rows = leader.read(1, (view, _) -> everything(view));
+                assertThat(rows).isEqualTo(follower.read(1, (view, _) -> everything(view)));
+            }
         }
     }
 

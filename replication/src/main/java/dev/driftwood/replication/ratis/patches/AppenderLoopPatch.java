@@ -9,15 +9,20 @@ import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /** A leader as its appender sees it: the real one, but for a pause after each turn, and for its respect for any later term. */
-public record AppenderLoopPatch(LeaderState leader, long term, Runnable pause) implements LeaderState {
+public record AppenderLoopPatch(RaftServer.Division division, LeaderState leader, long term, Runnable pause)
+        implements LeaderState {
     private static final Method STEP_DOWN =
             method(inner("LeaderStateImpl"), "submitStepDownEvent", long.class, StepDownReason.class);
+    private static final Method HAND_OVER = method(inner("RaftServerImpl"), "getTransferLeadership");
+    private static final Method TELL_HAND_OVER =
+            method(inner("TransferLeadership"), "onFollowerAppendEntriesReply", FollowerInfo.class);
 
     /** Ratis ends every turn with this, and would only note a follower that is slow. */
     @Override
@@ -50,9 +55,15 @@ public record AppenderLoopPatch(LeaderState leader, long term, Runnable pause) i
         leader.onFollowerCommitIndex(follower, index);
     }
 
+    /** Ratis would wake a thread to count a majority even for entries that are committed. Only a hand-over waits for those. */
     @Override
     public void onFollowerSuccessAppendEntries(FollowerInfo follower) {
-        leader.onFollowerSuccessAppendEntries(follower);
+        if (leader.isFollowerBootstrapping(follower)
+                || follower.getMatchIndex() > division.getRaftLog().getLastCommittedIndex()) {
+            leader.onFollowerSuccessAppendEntries(follower);
+        } else {
+            call(TELL_HAND_OVER, call(HAND_OVER, division), follower);
+        }
     }
 
     @Override

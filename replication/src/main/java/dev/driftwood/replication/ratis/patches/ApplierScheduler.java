@@ -1,10 +1,8 @@
 package dev.driftwood.replication.ratis.patches;
 
 import dev.driftwood.base.Deadline;
-
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.AwaitForSignal;
@@ -21,14 +19,15 @@ public final class ApplierScheduler extends AwaitForSignal {
 
     private final Deadline replacing;
     private final BooleanSupplier isFollowing;
-    private final Semaphore signals = new Semaphore(0);
+    private final Semaphore signals;
     private final AtomicInteger waiters = new AtomicInteger();
     private final AtomicInteger commitsPutOff = new AtomicInteger();
     private volatile boolean mayPutOff;
 
     /** @param replacing until then a signal may have gone to the object which this one replaces */
-    public ApplierScheduler(BooleanSupplier isFollowing, Deadline replacing) {
+    ApplierScheduler(BooleanSupplier isFollowing, Semaphore signals, Deadline replacing) {
         super("applier");
+        this.signals = signals;
         this.isFollowing = isFollowing;
         this.replacing = replacing;
     }

@@ -55,6 +55,7 @@ public record FollowerProgressPatch(
         LogAppender appender = LogAppender.newLogAppenderDefault(
                 division,
                 new AppenderLoopPatch(
+                        division,
                         leader,
                         division.getInfo().getCurrentTerm(),
                         () -> cadence.resultNow().pause()),

@@ -13,7 +13,6 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -59,6 +58,7 @@ public final class IdleWakeUpPatch {
     public static ApplierScheduler scheduleApplier(RaftServer.Division division) {
         var scheduler = new ApplierScheduler(
                 () -> division.getInfo().isFollower() && division.getInfo().isAlive(),
+                new Semaphore(0),
                 Deadline.after(TIME_TO_REPLACE_A_SIGNAL));
         write(UPDATER_SIGNAL, RatisInternals.applyingThreadOf(division), scheduler);
         return scheduler;

@@ -9,6 +9,7 @@ public final class RatisPatches {
             AdaptiveElectionTimeout.class,
             AppenderLoopPatch.class,
             AppenderScheduler.class,
+            ApplierScheduler.class,
             ConfigurationSyncPatch.class,
             DuplicateAppenderPatch.class,
             ElectionRacePatch.class,
