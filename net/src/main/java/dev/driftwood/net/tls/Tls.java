@@ -117,7 +117,7 @@ public final class Tls {
         }
     }
 
-    private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+    static void pass(EmbeddedChannel from, EmbeddedChannel to) {
         for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
             to.writeInbound(bytes);
         }

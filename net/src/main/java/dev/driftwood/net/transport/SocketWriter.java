@@ -2,6 +2,7 @@ package dev.driftwood.net.transport;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.net.tls.TlsRecords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -14,11 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of a connection. A sender writes to the socket itself if it can, since waking the event loop costs
- * more than a small message does. What the socket has no room for, and everything under TLS, goes to the event loop,
+ * more than a small message does. That includes encrypting it. What the socket has no room for goes to the event loop,
  * which flushes all that has gathered at once. Thread-safe.
  *
  * <p>Frames never mix: a sender touches the socket only while the event loop has nothing left to write, and all that
@@ -29,19 +31,27 @@ final class SocketWriter {
     private static final int MAX_UNSENT_BYTES = 4 * FrameDecoder.MAX_PAYLOAD_BYTES;
 
     private final Channel channel;
-    private final @Nullable WritableByteChannel socket;
+    private final WritableByteChannel socket;
+
     private final Budget unsent = new Budget("unsent frames", MAX_UNSENT_BYTES);
     private List<Queued> queue = new ArrayList<>();
     private int unwritten;
 
+    /** Under TLS, from the event loop's next task on. What is queued before then is still in plain text. */
+    private @Nullable TlsRecords records;
+
     private record Queued(ByteBuf frames, Optional<Budget.Lease> room) {}
 
+    /** Call it on the event loop, at the end of the handshake. */
     SocketWriter(Channel channel) {
         this.channel = channel;
-        boolean isPlain = channel.pipeline().get(SslHandler.class) == null;
-        socket = isPlain
-                ? (WritableByteChannel) ((AbstractNioChannel) channel).unsafe().ch()
-                : null;
+
+        socket = (WritableByteChannel) ((AbstractNioChannel) channel).unsafe().ch();
+        SslHandler session = channel.pipeline().get(SslHandler.class);
+        if (session != null) {
+            // It is in the middle of a record now.
+            channel.eventLoop().execute(() -> takeOver(session));
+        }
         // The handshake's last message may not have left yet.
         enqueue(new Queued(Unpooled.EMPTY_BUFFER, Optional.empty()));
     }
@@ -65,11 +75,37 @@ final class SocketWriter {
 
     /** Takes over whole frames, and the room that was taken for them. Never waits for the peer. */
     synchronized void write(ByteBuf frames, Optional<Budget.Lease> room) {
-        var queued = new Queued(frames, room);
-        if (socket != null && unwritten == 0 && writeNow(socket, frames)) {
+        var queued = encrypted(new Queued(frames, room));
+        if (unwritten == 0 && writeNow(socket, queued.frames())) {
             discard(queued);
         } else {
             enqueue(queued);
+        }
+    }
+
+    private void takeOver(SslHandler session) {
+        var direct = new TlsRecords(session.engine(), () -> write(Unpooled.EMPTY_BUFFER, Optional.empty()));
+        synchronized (this) {
+            records = direct;
+            queue.replaceAll(this::encrypted);
+        }
+        if (session.equals(channel.pipeline().get(SslHandler.class))) {
+            channel.pipeline().replace(session, null, direct);
+        }
+    }
+
+    /** If that fails, nothing is sent and the connection closes. */
+    private Queued encrypted(Queued plain) {
+        if (records == null) {
+            return plain;
+        }
+        try {
+            return new Queued(records.encrypt(plain.frames()), plain.room());
+        } catch (SSLException _) {
+            var _ = channel.close();
+            return new Queued(Unpooled.EMPTY_BUFFER, plain.room());
+        } finally {
+            plain.frames().release();
         }
     }
 

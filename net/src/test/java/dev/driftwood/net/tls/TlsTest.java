@@ -1,7 +1,10 @@
 package dev.driftwood.net.tls;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
@@ -14,6 +17,11 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,11 +33,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +68,71 @@ class TlsTest {
     void nodesOfOneAuthorityTalk() throws Exception {
         assertThat(call(start("s0", issue("ours", "s0")), start("s1", issue("ours", "s1"))))
                 .isEqualTo(LONG_MESSAGE);
+    }
+
+    @Test
+    void sendersThatEncryptAtOnceShareAConnection() throws Exception {
+        Transport near = start("s0", issue("ours", "s0"));
+        Transport far = start("s1", issue("ours", "s1"));
+        try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            var calls = IntStream.range(0, 8).<Callable<Integer>>mapToObj(sender -> () -> {
+                var random = new Random(sender);
+                for (int i = 0; i < 100; i++) {
+                    var message =
+                            StringValue.of((sender + "/" + i).repeat(1 + random.nextInt(1 << random.nextInt(17))));
+                    assertThat(near.call(far.address(), ECHO, message, Deadline.after(Duration.ofMinutes(1))))
+                            .isEqualTo(message);
+                }
+                return sender;
+            });
+            for (var call : senders.invokeAll(calls.toList())) {
+                call.get();
+            }
+        }
+    }
+
+    @Test
+    void recordsSurviveKeyUpdatesAndAnySplittingButNoChangeOfABit() throws IOException {
+        PeerTlsSession dialler = tls("s0", issue("ours", "s0")).forDialler(ByteBufAllocator.DEFAULT);
+        PeerTlsSession listener = tls("s1", issue("ours", "s1")).forListener(ByteBufAllocator.DEFAULT);
+        var near = new EmbeddedChannel(dialler);
+        var far = new EmbeddedChannel(listener);
+        while (!near.outboundMessages().isEmpty()) {
+            Tls.pass(near, far);
+            Tls.pass(far, near);
+        }
+        var answersOwed = new AtomicInteger();
+        var sending = new TlsRecords(dialler.engine(), () -> {});
+        var answering = new TlsRecords(listener.engine(), () -> {});
+        near.pipeline().replace(dialler, null, sending);
+        far.pipeline().replace(listener, null, new TlsRecords(listener.engine(), () -> {
+            answersOwed.incrementAndGet();
+            assertThatNoException().isThrownBy(() -> near.writeInbound(answering.encrypt(Unpooled.EMPTY_BUFFER)));
+        }));
+        byte[] plain = LONG_MESSAGE.getValue().substring(0, 40_000).getBytes(UTF_8);
+
+        for (int piece : List.of(1, 7, 20_000)) {
+            dialler.engine().beginHandshake();
+            ByteBuf records = sending.encrypt(Unpooled.wrappedBuffer(plain));
+            assertThat(records.toString(ISO_8859_1)).doesNotContain("votevote");
+            while (records.isReadable()) {
+                far.writeInbound(records.readBytes(Math.min(piece, records.readableBytes())));
+            }
+            records.release();
+            ByteBuf heard = Unpooled.buffer();
+            for (ByteBuf part = far.readInbound(); part != null; part = far.readInbound()) {
+                heard.writeBytes(part);
+                part.release();
+            }
+            assertThat(ByteBufUtil.getBytes(heard)).isEqualTo(plain);
+        }
+        assertThat(answersOwed).hasValue(3);
+
+        ByteBuf forged = sending.encrypt(Unpooled.wrappedBuffer(plain, 0, 100));
+        forged.setByte(50, forged.getByte(50) ^ 1);
+        assertThatThrownBy(() -> far.writeInbound(forged)).hasCauseInstanceOf(SSLException.class);
+        near.finishAndReleaseAll();
+        far.finishAndReleaseAll();
     }
 
     @Test
