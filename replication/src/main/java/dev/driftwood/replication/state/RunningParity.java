@@ -1,5 +1,8 @@
 package dev.driftwood.replication.state;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static dev.driftwood.replication.state.ParityFile.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +12,7 @@ import java.util.zip.CRC32C;
 /** Computes what a {@link ParityFile} holds, as the bytes come. One thread owns it. */
 public final class RunningParity {
     private static final int PAGES_PER_STRIPE = 64;
+private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final byte[][] stripes;
     private final Parity.Builder fullPages = Parity.newBuilder();
@@ -60,8 +64,13 @@ public final class RunningParity {
     }
 
     static void xor(byte[] source, int from, byte[] target, int to, int count) {
-        for (int i = 0; i < count; i++) {
-            target[to + i] ^= source[from + i];
+        int i = 0;
+        // The JIT does not vectorise a loop over two arrays that may overlap.
+        for (; i + Long.BYTES <= count; i += Long.BYTES) {
+            WORDS.set(target, to + i, (long) WORDS.get(target, to + i) ^ (long) WORDS.get(source, from + i));
+        }
+        for (; i < count; i++) {
+ target[to + i] ^= source[from + i];
         }
     }
 }
