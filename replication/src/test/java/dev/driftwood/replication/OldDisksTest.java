@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.witness.WitnessProtocol;
@@ -21,8 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -321,10 +319,8 @@ class OldDisksTest {
         var replica = (LocalReplica) node.replica().orElseThrow();
         var applying = new CompletableFuture<Void>();
         var closing = new CompletableFuture<Void>();
-        node.groups().register(new Rotten(new AtomicBoolean(), applying, closing));
-        var deadline = Deadline.after(TestCluster.PATIENCE);
-        Thread.startVirtualThread(new FutureTask<>(
-                () -> node.groups().propose(TestCluster.SHARD, Rotten.ID, ByteString.EMPTY, deadline)));
+        node.groups().register(new Rotten(applying, closing));
+        Gates.commitWithoutTrial(replica, Rotten.ID);
         applying.join();
 
         Thread closer = Thread.startVirtualThread(cluster::close);
@@ -340,8 +336,7 @@ class OldDisksTest {
                 .anyMatch(stack -> Arrays.toString(stack).matches(".*Thread.join.*stopAndJoin.*"));
     }
 
-    /** It passes the trial that a sole voter gives each command. */
-    private record Rotten(AtomicBoolean wasTried, CompletableFuture<Void> applying, CompletableFuture<Void> closing)
+    private record Rotten(CompletableFuture<Void> applying, CompletableFuture<Void> closing)
             implements ReplicatedMachine {
         static final MachineId ID = new MachineId(10);
 
@@ -352,9 +347,6 @@ class OldDisksTest {
 
         @Override
         public ByteString apply(ByteString command, Table state, ApplyContext context) {
-            if (!wasTried.getAndSet(true)) {
-                return command;
-            }
             applying.complete(null);
             closing.join();
             throw new DamagedReplicaException("a bad checksum");

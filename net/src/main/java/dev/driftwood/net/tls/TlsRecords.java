@@ -77,7 +77,8 @@ public final class TlsRecords extends ByteToMessageDecoder {
         ByteBuf plain = context.alloc().heapBuffer(length);
         out.add(plain);
         // The engine decrypts nothing while it has a key update to send.
-        if (!decrypt(record, plain) && !decrypt(record, plain)) {
+        boolean isTaken = decrypt(record, plain);
+        if (!isTaken && !decrypt(record, plain)) {
             throw new SSLException("the session takes no more records");
         }
     }

@@ -1,18 +1,18 @@
 package dev.driftwood.replication.state;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static dev.driftwood.replication.state.ParityFile.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.wire.Parity;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /** Computes what a {@link ParityFile} holds, as the bytes come. One thread owns it. */
 public final class RunningParity {
     private static final int PAGES_PER_STRIPE = 64;
-private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final byte[][] stripes;
     private final Parity.Builder fullPages = Parity.newBuilder();
@@ -70,7 +70,7 @@ private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long
             WORDS.set(target, to + i, (long) WORDS.get(target, to + i) ^ (long) WORDS.get(source, from + i));
         }
         for (; i < count; i++) {
- target[to + i] ^= source[from + i];
+            target[to + i] ^= source[from + i];
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.driftwood.replication.replica;
 
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.RatisGroups;
 import dev.driftwood.replication.Replica;
@@ -9,6 +10,8 @@ import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Batch;
+import dev.driftwood.replication.wire.Command;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
@@ -58,6 +61,14 @@ public final class Gates {
     /** Puts all of its state in a table's file. */
     public static void flush(Replica replica) throws NotApplied {
         ((LocalReplica) replica).state().flush();
+    }
+
+    /** Puts an empty command in a leader's log, which then applies it as a follower would. It does not wait. */
+    public static void commitWithoutTrial(LocalReplica leader, MachineId machine) {
+        Batch entry = Batch.newBuilder()
+                .addCommands(Command.newBuilder().setMachine(machine.value()))
+                .build();
+        var _ = leader.raft().leadership().commit(entry, Duration.ZERO);
     }
 
     /** Whether every file has its parity by now. */

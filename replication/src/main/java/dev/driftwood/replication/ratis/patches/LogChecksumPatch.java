@@ -12,7 +12,8 @@ import org.apache.ratis.util.PureJavaCrc32C;
 
 /** Ratis 3.3.0 computes each entry's CRC-32C from tables. The processor's instruction gives the same sum twenty times sooner. */
 final class LogChecksumPatch extends PureJavaCrc32C {
-    private static final Field SEGMENT = field(field(SegmentedRaftLog.class, "fileLogWorker").getType(), "out");
+    private static final Field SEGMENT =
+            field(field(SegmentedRaftLog.class, "fileLogWorker").getType(), "out");
     private static final Field CHECKSUM = field(SEGMENT.getType(), "checksum");
 
     private CRC32C sum = new CRC32C();

@@ -27,7 +27,7 @@ public final class LogSyncListenerPatch {
                 own.run();
             }
             listener.run();
-LogChecksumPatch.applyToOpenSegment(worker);
+            LogChecksumPatch.applyToOpenSegment(worker);
         });
     }
 }

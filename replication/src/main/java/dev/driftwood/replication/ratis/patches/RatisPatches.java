@@ -16,7 +16,7 @@ public final class RatisPatches {
             FollowerProgressPatch.class,
             IdleWakeUpPatch.class,
             LogChecksumPatch.class,
-LogSyncListenerPatch.class,
+            LogSyncListenerPatch.class,
             LostVotePatch.class,
             RatisInternals.class,
             RefusedVotePatch.class,
