@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.api;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.auth.Caller;
@@ -14,12 +15,14 @@ import dev.driftwood.gateway.route.RequestAdmission;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Finds a request's endpoint: the first that matches. No bucket is shadowed by {@code /v1}, which is too short a name for one. */
 public final class JsonApi implements Api {
     private final List<Endpoint> endpoints;
+    private final Set<String> paths;
     private final RequestAdmission admission;
 
     public JsonApi(List<Endpoint> endpoints, RequestAdmission admission) {
@@ -33,12 +36,12 @@ public final class JsonApi implements Api {
                                 _ -> Response.of(200, "application/yaml", openApi)))
                 .map(endpoint -> endpoint.openTo(Audience.ANY_KEY));
         this.endpoints = Stream.concat(endpoints.stream(), descriptions).toList();
+        this.paths = this.endpoints.stream().map(Endpoint::path).collect(toSet());
         this.admission = admission;
     }
 
     public boolean owns(String path) {
-        return path.startsWith("/v1/")
-                || endpoints.stream().anyMatch(endpoint -> endpoint.path().equals(path));
+        return path.startsWith("/v1/") || paths.contains(path);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.replication.map.KeyHash;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 
 /** An object's name, written {@code BUCKET/KEY}. A name that breaks S3's rules is an {@link InvalidNameException}. */
 public record ObjectName(String bucket, String key) {
@@ -13,7 +12,9 @@ public record ObjectName(String bucket, String key) {
 
     public static final int MAX_KEY_BYTES = 1024;
 
-    private static final Pattern BUCKET = Pattern.compile("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
+    private static final int SHORTEST_BUCKET = 3;
+    private static final int LONGEST_BUCKET = 63;
+    private static final int MOST_BYTES_A_CHAR = 3;
 
     /** For names that the platform makes. Use {@link #of} or {@link #parse} for one that came from outside. */
     public ObjectName {
@@ -55,7 +56,7 @@ public record ObjectName(String bucket, String key) {
 
     /** Returns {@code bucket} if a client may use it. */
     public static String checkBucket(String bucket) {
-        if (!BUCKET.matcher(bucket).matches() || bucket.contains("..")) {
+        if (!isBucket(bucket)) {
             throw new InvalidNameException(
                     InvalidNameException.Fault.BAD_BUCKET,
                     "a bucket's name has 3 to 63 lower-case letters, digits, dots and hyphens, and starts and ends"
@@ -64,12 +65,36 @@ public record ObjectName(String bucket, String key) {
         return bucket;
     }
 
+    /** A call checks dozens of names, so this and the next use neither patterns nor streams. */
+    private static boolean isBucket(String name) {
+        int last = name.length() - 1;
+        for (int i = 0; i <= last; i++) {
+            char each = name.charAt(i);
+            boolean isPlain = (each >= 'a' && each <= 'z') || (each >= '0' && each <= '9');
+            if (!isPlain && (i == 0 || i == last || (each != '-' && each != '.'))) {
+                return false;
+            }
+        }
+        return name.length() >= SHORTEST_BUCKET && name.length() <= LONGEST_BUCKET && !name.contains("..");
+    }
+
+    private static boolean hasHalfASurrogatePair(String text) {
+        for (int i = 0; i < text.length(); ) {
+            int point = text.codePointAt(i);
+            if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+                return true;
+            }
+            i += Character.charCount(point);
+        }
+        return false;
+    }
+
     private static void checkKey(String key) {
         // Encoding would turn half a surrogate pair into '?', and so two names into one.
-        if (key.isEmpty() || key.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+        if (key.isEmpty() || hasHalfASurrogatePair(key)) {
             throw new InvalidNameException(InvalidNameException.Fault.BAD_KEY, "a key is Unicode text, and not empty");
         }
-        if (key.getBytes(UTF_8).length > MAX_KEY_BYTES) {
+        if (key.length() > MAX_KEY_BYTES / MOST_BYTES_A_CHAR && key.getBytes(UTF_8).length > MAX_KEY_BYTES) {
             throw new InvalidNameException(
                     InvalidNameException.Fault.KEY_TOO_LONG, "a key has at most " + MAX_KEY_BYTES + " bytes of UTF-8");
         }
