@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "SCENARIO",
         commandListHeading = "Scenarios:%n",
         subcommands = {
+            CallsBenchCommand.class,
             CaptureBenchCommand.class,
             CodecsBenchCommand.class,
             FramesBenchCommand.class,

@@ -4,6 +4,7 @@ import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkTrials;
 import dev.driftwood.lab.bench.LoadRun;
+import dev.driftwood.lab.bench.PeerRequests;
 import dev.driftwood.lab.bench.ThreadKind;
 import dev.driftwood.lab.bench.report.CallCost;
 import dev.driftwood.lab.bench.report.Finding;
@@ -13,7 +14,6 @@ import dev.driftwood.lab.media.MediaProfile;
 import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,20 +24,16 @@ import java.util.stream.Collectors;
 
 /** What a media call costs beside its function's own code. See docs/goodput.md. */
 record PlatformCost(BenchmarkCluster rig, OptionalDouble rate) {
-    private static final Pattern REQUESTS =
-            Pattern.compile("(?m)^driftwood_transport_requests_bytes_count\\{.*?rpc=\"(.+?)\".*?} (\\S+)$");
-
     /** A line of {@code perf script}: the thread's name, its process, an address, and the file that is mapped there. */
     private static final Pattern SAMPLE = Pattern.compile("(?m)^ *(.+?) +(\\d+) +\\p{XDigit}+ \\((.*)\\)$");
 
     private static final String SAMPLES_A_SECOND = "199";
 
     CallCost count() {
-        Map<String, Double> before = requestsSoFar();
+        PeerRequests before = PeerRequests.of(rig.lab());
         BenchmarkTrials.Unchecked load = load();
         // Checking the outputs makes requests too.
-        Map<String, Double> requests = new HashMap<>(requestsSoFar());
-        requests.replaceAll((kind, count) -> count - before.getOrDefault(kind, 0.0));
+        Map<String, Double> requests = PeerRequests.of(rig.lab()).since(before).byKind();
         return CallCost.of(
                 rig.trials().check("count", load), requests, rig.conditions().cores());
     }
@@ -104,13 +100,5 @@ record PlatformCost(BenchmarkCluster rig, OptionalDouble rate) {
         return rate.isPresent()
                 ? trials.openLoop(rig.traffic(), rate.getAsDouble(), length)
                 : trials.closedLoop(rig.traffic(), trials.saturatingClients(), length);
-    }
-
-    private Map<String, Double> requestsSoFar() {
-        return rig.lab().nodes().stream()
-                .flatMap(node -> REQUESTS.matcher(
-                                node.client().send("GET", "/metrics").text())
-                        .results())
-                .collect(Collectors.toMap(line -> line.group(1), line -> Double.valueOf(line.group(2)), Double::sum));
     }
 }
