@@ -3,7 +3,7 @@
 /** A browser's upload waits here until it is known to be a photo or a clip. */
 export const UPLOADS = "gallery-uploads";
 
-/** These two are private, since an original may say where it was taken. A clip's first frame is kept as a photo. */
+/** These two are private, since an original may say where it was taken. A clip's poster is kept as a photo. */
 export const PHOTOS = "gallery-photos";
 export const CLIPS = "gallery-clips";
 

@@ -64,6 +64,6 @@ await Promise.all([
   cluster.api(triggerKey, "PUT", `/v1/triggers/${CLIPS}`, {
     prefix: CLIPS,
     function: "preview",
-    arguments: { source: "{object}", output: `${PHOTOS}/{key}`, max_side: 1600, format: "jpeg" },
+    arguments: { source: "{object}", output: `${PHOTOS}/{key}`, max_side: 1600, format: "jpeg", skip_dark: true },
   }),
 ]);

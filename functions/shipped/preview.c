@@ -34,6 +34,30 @@ static clip_frame take_frame(const char *key, int64_t at_ms, bool keyframe, cons
   return frame;
 }
 
+static bool is_dark(const picture *frame) {
+  enum { LEAST_MEAN = 32 };
+  // Alpha counts as light, since what shows through is unknown.
+  int64_t sum = 0, count = (int64_t)frame->width * frame->height * frame->layout;
+  for (int64_t i = 0; i < count; i++) sum += frame->pixels[i];
+  return sum < LEAST_MEAN * count;
+}
+
+// Looks one, two and four seconds later, but never past the middle of what is left. If all is dark, it takes the last of those.
+static clip_frame take_light_frame(const char *key, int64_t at_ms, bool keyframe, const framing *framing) {
+  enum { FIRST_STEP_MS = 1000, LAST_STEP_MS = 4000 };
+  clip_frame frame = take_frame(key, at_ms, keyframe, framing);
+  if (!is_dark(&frame.picture)) return frame;
+  clip *source = open_clip(key);
+  int64_t room_ms = (timeline_length_ms(clip_timeline(source)) - at_ms) / 2;
+  clip_close(source);
+  for (int64_t step = FIRST_STEP_MS, taken = 0; step <= LAST_STEP_MS && taken < room_ms && is_dark(&frame.picture); step *= 2) {
+    taken = FFMIN(step, room_ms);
+    picture_free(&frame.picture);
+    frame = take_frame(key, at_ms + taken, keyframe, framing);
+  }
+  return frame;
+}
+
 static preview encode_still(clip_frame frame, const picture_encoder *encoder, int quality) {
   preview result = {.at_ms = frame.at_ms, .width = frame.picture.width, .height = frame.picture.height};
   result.encoded = encoder->encode(&frame.picture, quality);
@@ -113,14 +137,16 @@ static preview encode_sheet(storyboard board, const picture_encoder *encoder, in
 }
 
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "frames_at_ms", "keyframe", "length_ms", "fps", "format",
-                "alpha_format", "quality", "live_state_kib");
+  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "frames_at_ms", "keyframe", "skip_dark", "length_ms", "fps",
+                "format", "alpha_format", "quality", "live_state_kib");
   const char *source = key_argument("source");
   check_output();
   bool is_sheet = dw_has_arg("frames_at_ms");
   int64_t at_ms = dw_arg_integer_or("at_ms", 0, INT32_MAX, 0);
   bool keyframe = dw_arg_boolean_or("keyframe", false), moves = dw_has_arg("length_ms");
   if (dw_has_arg("fps") && !moves) dw_fail("bad_arguments", "the argument \"fps\" needs \"length_ms\"");
+  bool skips_dark = dw_arg_boolean_or("skip_dark", false);
+  if (skips_dark && (moves || is_sheet)) dw_fail("bad_arguments", "the argument \"skip_dark\" is only for a single frame");
   const picture_encoder *encoder =
       encoder_for_output(dw_outline(), dw_arg_string_or("format", NULL), moves ? MOVING_ENCODERS : STILL_ENCODERS);
   bool is_movie = encoder == &MP4;
@@ -141,7 +167,7 @@ int main(void) {
     made = is_movie ? movie_of_excerpt(whole, part, keyframe, framing.max_side) : encode_moving(whole, part, keyframe, &framing, quality);
     clip_close(whole);
   } else {
-    clip_frame frame = take_frame(source, at_ms, keyframe, &framing);
+    clip_frame frame = (skips_dark ? take_light_frame : take_frame)(source, at_ms, keyframe, &framing);
     made = encode_still(frame, frame.picture.layout == RGBA ? alpha_encoder : encoder, quality);
   }
   printf("{");

@@ -105,8 +105,14 @@ static AVFrame *decode_next(clip *self, const framing *framing, wanted_frame tim
 // The plan is made for square pixels, as a player shows them, and then put back into stored ones.
 static resizing plan_for(const container *file, frame_shape shape, const framing *framing) {
   double stretch = av_q2d(shape.pixel);
-  resizing plan = plan_resizing(shape.width * stretch, shape.height, track_orientation(file->track), framing);
-  plan.x = (span){plan.x.start / stretch, plan.x.end / stretch};
+  const double *margins = file->margins;
+  double left = round(margins[LEFT] * shape.width), width = fmax(1, shape.width - left - round(margins[RIGHT] * shape.width));
+  double top = round(margins[TOP] * shape.height), height = fmax(1, shape.height - top - round(margins[BOTTOM] * shape.height));
+  left = fmin(left, shape.width - width);
+  top = fmin(top, shape.height - height);
+  resizing plan = plan_resizing(width * stretch, height, track_orientation(file->track), framing);
+  plan.x = (span){left + plan.x.start / stretch, left + plan.x.end / stretch};
+  plan.y = (span){top + plan.y.start, top + plan.y.end};
   return plan;
 }
 

@@ -21,6 +21,7 @@ typedef struct {
   // Up to this place in the object, a FLAC or Ogg file is known to be one stream. That is far enough to seek to any time
   // up to `searched_time`. Both are 0 before the first seek.
   int64_t searched_end, searched_time;
+  double margins[SIDES];  // The fractions of a stored frame that are not shown. They are 0 until read_clean_aperture.
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.

@@ -8,3 +8,6 @@ void restore_frame_sizes(container *file);
 
 // Of the selected track. Clips that were joined may each have their own.
 int count_descriptions(container *file);
+
+// Sets the file's margins to what the selected track's `clap` box leaves out. One that reaches beyond the frame is ignored.
+void read_clean_aperture(container *file);

@@ -579,3 +579,11 @@ excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
   result->end_ms = result->wanted[0].at_ms;
   return result;
 }
+
+int64_t timeline_length_ms(timeline *self) {
+  if (self->declared_ms == 0) {
+    container_rewind(self->file);
+    self->declared_ms = span_ms((time_span){self->start_us, container_measure(self->file).end_us});
+  }
+  return self->declared_ms;
+}

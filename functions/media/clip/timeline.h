@@ -65,3 +65,6 @@ excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms);
 
 // Returns the next one.
 excerpt *excerpt_free(excerpt *self);
+
+// If the header does not say, this reads the whole file.
+int64_t timeline_length_ms(timeline *self);

@@ -12,20 +12,24 @@
 #include "clip/broadcast.h"
 #include "io/ffmpeg.h"
 #include "sound/decoders.h"
+#include "video/bit_rates.h"
 #include "video/passage.h"
 
 enum { PACKET_FRAMES = 1024, LEAD_FRAMES = 6 * PACKET_FRAMES, TAIL_FRAMES = 3 * PACKET_FRAMES };
 enum { SHARED_FRAMES = LEAD_FRAMES + TAIL_FRAMES, MOST_DRIFT_FRAMES = 8 * PACKET_FRAMES };
 enum { CD_RATE = 44100, VIDEO_RATE = 48000, STEREO = 2 };
 
-static AVCodecContext *new_encoder(const sound *source) {
+// Each attempt aims at so much of the last one's rate.
+enum { MOST_ATTEMPTS = 5, RETRY_PERCENT = 75 };
+
+static AVCodecContext *new_encoder(int rate, int channels) {
   if (IS_LEFT_OUT(aac)) dw_fail("bad_arguments", "this build leaves out AAC, which that format needs");
   AVCodecContext *encoder = avcodec_alloc_context3(FFMPEG_ENCODER(aac));
   encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
-  encoder->sample_rate = sound_rate(source) == CD_RATE ? CD_RATE : VIDEO_RATE;
-  encoder->bit_rate = (int64_t)AAC_BITS_PER_CHANNEL_SECOND * sound_channels(source);
+  encoder->sample_rate = rate;
+  encoder->bit_rate = (int64_t)AAC_BITS_PER_CHANNEL_SECOND * channels;
   encoder->flags |= AV_CODEC_FLAG_BITEXACT;
-  av_channel_layout_default(&encoder->ch_layout, sound_channels(source));
+  av_channel_layout_default(&encoder->ch_layout, channels);
   check_encoding(av_opt_set(encoder->priv_data, "aac_coder", "fast", 0));
   check_encoding(avcodec_open2(encoder, NULL, NULL));
   return encoder;
@@ -56,12 +60,46 @@ int channels_of_segments(const timeline *video) {
 
 static int64_t next_packet_start(int64_t frame) { return (frame + PACKET_FRAMES - 1) / PACKET_FRAMES * PACKET_FRAMES; }
 
+// In frames. Those from `first` on are heard, and the packets from `start` to `end` are kept.
+typedef struct {
+  int64_t first, start, end;
+} packet_range;
+
+static coded_track encode_passage(AVCodecContext *encoder, const passage *heard, packet_range kept) {
+  coded_track track = track_new(encoder->sample_rate);
+  check_encoding(avcodec_parameters_from_context(track.codec, encoder));
+  for (int at = 0; at < kept.end + TAIL_FRAMES - kept.first; at += PACKET_FRAMES) {
+    AVFrame *samples = new_samples(encoder, PACKET_FRAMES);
+    av_samples_copy(samples->data, heard->samples->data, 0, at, PACKET_FRAMES, encoder->ch_layout.nb_channels, samples->format);
+    samples->pts = kept.first + at;
+    check_encoding(avcodec_send_frame(encoder, samples));
+    av_frame_free(&samples);
+    AVPacket *packet = av_packet_alloc();
+    int status = avcodec_receive_packet(encoder, packet);
+    if (status != AVERROR(EAGAIN)) check_encoding(status);
+    if (status >= 0 && packet->pts >= kept.start && packet->pts < kept.end) {
+      track_add(&track, packet);
+    } else {
+      av_packet_free(&packet);
+    }
+  }
+  return track;
+}
+
+static bool exceeds_peak(coded_track *track) {
+  int count = track_count(track);
+  int64_t bytes = 0;
+  for (int i = 0; i < count; i++) bytes += track_packets(track)[i]->size;
+  int64_t peak = bit_rates_of_sound(track->codec->ch_layout.nb_channels).peak;
+  return bits_of_sound(bytes, count) * track->units_per_second > peak * count * PACKET_FRAMES;
+}
+
 // A packet begins at `origin`, which is the result's time zero. A decoder needs the packet before it too.
 static coded_track encode(const timeline *video, int64_t start, int64_t end, bool is_segment) {
   int64_t origin = is_segment ? 0 : start;
   sound *source = open_sound(video);
   if (source == NULL) return (coded_track){0};
-  AVCodecContext *encoder = new_encoder(source);
+  AVCodecContext *encoder = new_encoder(sound_rate(source) == CD_RATE ? CD_RATE : VIDEO_RATE, sound_channels(source));
   int rate = encoder->sample_rate;
   int64_t kept_start = start == origin ? -PACKET_FRAMES : next_packet_start(av_rescale(start - origin, rate, TICKS_PER_SECOND));
   int64_t kept_end = next_packet_start(av_rescale(end - origin, rate, TICKS_PER_SECOND)), first = kept_start - LEAD_FRAMES;
@@ -74,22 +112,16 @@ static coded_track encode(const timeline *video, int64_t start, int64_t end, boo
     passage_free(&next);
   }
 
-  coded_track track = track_new(rate);
-  check_encoding(avcodec_parameters_from_context(track.codec, encoder));
-  for (int at = 0; at < length; at += PACKET_FRAMES) {
-    AVFrame *samples = new_samples(encoder, PACKET_FRAMES);
-    av_samples_copy(samples->data, heard.samples->data, 0, at, PACKET_FRAMES, encoder->ch_layout.nb_channels, samples->format);
-    samples->pts = first + at;
-    check_encoding(avcodec_send_frame(encoder, samples));
-    av_frame_free(&samples);
-    AVPacket *packet = av_packet_alloc();
-    int status = avcodec_receive_packet(encoder, packet);
-    if (status != AVERROR(EAGAIN)) check_encoding(status);
-    if (status >= 0 && packet->pts >= kept_start && packet->pts < kept_end) {
-      track_add(&track, packet);
-    } else {
-      av_packet_free(&packet);
-    }
+  packet_range kept = {first, kept_start, kept_end};
+  coded_track track = encode_passage(encoder, &heard, kept);
+  // Loud noise after silence takes far more than the encoder aims at.
+  for (int attempt = 1; is_segment && attempt < MOST_ATTEMPTS && exceeds_peak(&track); attempt++) {
+    AVCodecContext *next = new_encoder(rate, encoder->ch_layout.nb_channels);
+    // The shapes of the overlaps follow the rate with which it was opened, and must stay those of the neighbours.
+    next->bit_rate = encoder->bit_rate * RETRY_PERCENT / 100;
+    avcodec_free_context(&encoder);
+    track_free(&track);
+    track = encode_passage(encoder = next, &heard, kept);
   }
   passage_free(&heard);
   avcodec_free_context(&encoder);

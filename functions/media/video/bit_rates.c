@@ -44,6 +44,12 @@ bit_rates bit_rates_of_encoding(int width, int height) {
   return (bit_rates){average * PEAK_PERCENT / 100, average};
 }
 
+int64_t bits_of_sound(int64_t bytes, int packets) {
+  enum { HEADER_BYTES = 7, PACKETS_OF_GROUP = 8 };
+  int groups = (packets + PACKETS_OF_GROUP - 1) / PACKETS_OF_GROUP;
+  return (bytes + (int64_t)packets * HEADER_BYTES) * PACKET_BITS / PAYLOAD_BYTES + (int64_t)groups * PACKET_BITS * 2 / 3;
+}
+
 bit_rates bit_rates_of_sound(int channels) {
   if (channels == 0) return (bit_rates){0};
   int64_t average = (int64_t)channels * AAC_BITS_PER_CHANNEL_SECOND * PACKET_BYTES / PAYLOAD_BYTES + SOUND_FRAMING_BITS_PER_SECOND;

@@ -16,3 +16,6 @@ bit_rates bit_rates_of_copy(AVStream *track, segments copied);
 bit_rates bit_rates_of_encoding(int width, int height);
 
 bit_rates bit_rates_of_sound(int channels);
+
+// About what these packets of AAC take, with their framing.
+int64_t bits_of_sound(int64_t bytes, int packets);

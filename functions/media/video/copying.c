@@ -40,6 +40,9 @@ static bool adds_nothing(int stated, int coded, int height) {
 static bool shows_alike_without_container(container *file) {
   frame_shape shown = read_frame_shape(file), coded = {.pixel = {1, 1}};
   const AVCodecParameters *codec = file->track->codecpar;
+  for (int side = 0; side < SIDES; side++) {
+    if (file->margins[side] > 0) return false;
+  }
   colour_description colours;
   if (!read_h264_display(&(AVPacket){.data = codec->extradata, .size = codec->extradata_size}, &coded, &colours)) return false;
   return shown.width == coded.width && shown.height == coded.height && shown.pixel.num == shown.pixel.den &&

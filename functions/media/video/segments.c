@@ -23,11 +23,7 @@ static int64_t reordering_delay(container *file) {
 
 segments segments_between_keyframes(timeline *clip) {
   container *file = clip->file;
-  if (clip->declared_ms == 0) {
-    container_rewind(file);
-    clip->declared_ms = span_ms((time_span){clip->start_us, container_measure(file).end_us});
-  }
-  int64_t end_ms = FFMAX(1, clip->declared_ms);
+  int64_t end_ms = FFMAX(1, timeline_length_ms(clip));
   if (end_ms > MAX_HOURS * INT64_C(3600000)) dw_fail("too_large", "%s is too large: it lasts over %d hours", file->source.key, MAX_HOURS);
   bool has_index = container_is(file, "mov") && !file->has_fragments && !file->ignores_edits;
   int64_t delay = has_index ? reordering_delay(file) : 0;

@@ -1,8 +1,10 @@
 package dev.driftwood.lab.functions;
 
 import static dev.driftwood.lab.functions.Player.linksIn;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -88,6 +90,47 @@ class CopiedVideoTest {
         bench.ffmpeg("-i coded.mp4 -c copy " + stated + " clip.mp4");
 
         assertThat(isCopied()).isEqualTo(isCopied);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "96, 64, 8, -4, false, 96:64:24:12",
+        "128, 96, 0, 0, true, 128:96:0:0",
+        "128, 96, 9, 0, true, 128:96:0:0"
+    })
+    void onlyTheCleanApertureIsShown(int width, int height, int right, int down, boolean isCopied, String crop) {
+        bench.ffmpeg("-f lavfi -i smptebars=s=128x96:r=30:d=0.3 whole.mp4");
+        byte[] box = ByteBuffer.allocate(40)
+                .putInt(40)
+                .put("clap".getBytes(ISO_8859_1))
+                .putInt(width)
+                .putInt(1)
+                .putInt(height)
+                .putInt(1)
+                .putInt(right)
+                .putInt(1)
+                .putInt(down)
+                .putInt(1)
+                .array();
+        bench.derive("whole.mp4", "clip.mp4", clip -> withBoxInItsDescription(clip, box));
+
+        assertThat(player.watch("clip.mp4").contains("variant=0&")).isEqualTo(isCopied);
+        bench.render("-i whole.ts").assertLooksLike(bench.render("-i whole.mp4 -vf crop=" + crop));
+    }
+
+    /** The header comes last, so no frame moves. */
+    private static byte[] withBoxInItsDescription(byte[] clip, byte[] box) {
+        String text = new String(clip, ISO_8859_1);
+        int at = text.lastIndexOf("avcC") - Integer.BYTES;
+        ByteBuffer longer = ByteBuffer.allocate(clip.length + box.length)
+                .put(clip, 0, at)
+                .put(box)
+                .put(clip, at, clip.length - at);
+        for (String parent : List.of("moov", "trak", "mdia", "minf", "stbl", "stsd", "avc1")) {
+            int size = text.lastIndexOf(parent, at) - Integer.BYTES;
+            longer.putInt(size, longer.getInt(size) + box.length);
+        }
+        return longer.array();
     }
 
     @Test

@@ -42,6 +42,15 @@ class PreviewTest {
         return bench.render("-i " + source + " -vf 'select=eq(n\\," + number + "),scale=" + size + "'");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 6, 0", "0.5, 6, 1000", "1.5, 6, 2000", "0.2, 0.8, 400", "9, 12, 4000"})
+    void aDarkStartCanBePassedOver(double darkSeconds, double seconds, long atMs) {
+        bench.ffmpeg("-f lavfi -i testsrc2=s=64x48:d=" + seconds + " -vf 'lutyuv=16:128:128:enable=lt(t\\,"
+                + darkSeconds + ")' fading.mp4");
+
+        assertThat(preview("fading.mp4", "'max_side': 64, 'skip_dark': true")).isEqualTo(atMs);
+    }
+
     @Test
     void severalFramesMakeASheet() {
         preview("clip.mp4", "'max_side': 240, 'frames_at_ms': [2500, 40]");

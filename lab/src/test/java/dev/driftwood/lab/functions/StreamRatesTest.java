@@ -81,6 +81,18 @@ class StreamRatesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 48000", "2, 44100"})
+    void loudNoiseAfterSilenceStaysWithinThePeak(int channels, int rate) {
+        bench.ffmpeg("-f lavfi -i color=s=64x48 -f lavfi -i anoisesrc=seed=1:r=" + rate
+                + " -af 'volume=0:enable=between(t\\,1.5\\,4)' -ac " + channels
+                + " -t 8 -g 50 -pix_fmt yuv420p -c:a pcm_s16le -f mov clip");
+        String master = player.text("clip", "?format=m3u8");
+
+        assertThat(measure(linksIn(master).getFirst()).peak())
+                .isLessThan(1.02 * numbersAfter(":BANDWIDTH=", master).getFirst());
+    }
+
+    @ParameterizedTest
     @CsvSource({"30000/1001, mp4, 29.97", "60, mp4, 60", "24, matroska, 24", "60, matroska, 30", "4, mp4, 12"})
     void aVariantDeclaresItsFrameRate(String source, String container, double declared) {
         bench.ffmpeg("-f lavfi -i testsrc2=s=64x48:d=3:r=" + source + " -f " + container + " clip");
