@@ -76,6 +76,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2080](2080-lanes-take-their-steps-in-turn.md) | A JPEG's lanes take their steps in turn | |
 | [2081](2081-text-gets-no-intermediate.md) | Text gets no intermediate | |
 | [3501](3501-what-real-photos-cost.md) | What real photos cost | |
+| [3602](3602-sound-apertures-and-posters.md) | The rate of sound, clean apertures and dark posters | |
 
 ## Invocations, placement and overload
 
@@ -188,6 +189,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2122](2122-a-backup-in-parts.md) | A backup in parts | |
 | [3481](3481-relays-for-a-viral-objects-look-ups.md) | Relays for a viral object's look-ups | |
 | [3600](3600-undelete-needs-no-room.md) | `undelete` needs no room, and a full disk costs only the oldest deletes | |
+| [3601](3601-a-kept-delete-kept-a-damaged-shard-alone.md) | A kept delete kept a damaged shard alone | |
 
 ## Consensus and membership
 

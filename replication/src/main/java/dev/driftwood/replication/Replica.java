@@ -23,6 +23,11 @@ public interface Replica {
         return List.of();
     }
 
+    /** Whether it runs with rows that no holder can read. It can be copied to no other node until those have been deleted. */
+    default boolean hasLostRows() {
+        return false;
+    }
+
     /** One of the files that hold the table. A later file has a higher number. */
     record TableFile(long number, long bytes) {}
 

@@ -16,6 +16,9 @@ final class Lists implements ReplicatedMachine {
     /** An item that stands for the first one, which is read for it. */
     static final String COPY_OF_THE_FIRST = "item/000000001";
 
+    /** An item that deletes the first one, unread. */
+    static final String END_OF_THE_FIRST = "the first is gone";
+
     @Override
     public MachineId id() {
         return ID;
@@ -30,6 +33,9 @@ final class Lists implements ReplicatedMachine {
     @Override
     public ByteString apply(ByteString item, Table state, ApplyContext context) {
         int length = length(state) + 1;
+        if (item.equals(ByteString.copyFromUtf8(END_OF_THE_FIRST))) {
+            state.delete(ByteString.copyFromUtf8(COPY_OF_THE_FIRST));
+        }
         state.put(
                 ITEMS.concat(ByteString.copyFromUtf8("%09d".formatted(length))),
                 item.startsWith(ITEMS) ? state.get(item).orElseThrow() : item);
@@ -46,6 +52,15 @@ final class Lists implements ReplicatedMachine {
         var items = new ArrayList<String>();
         state.scanPrefix(ITEMS)
                 .forEach(item -> items.add(item.value().toStringUtf8().strip()));
+        return items;
+    }
+
+    /** A lost one is empty. */
+    static List<String> itemsDespiteDamage(TableView state) {
+        var items = new ArrayList<String>();
+        state.scanPrefix(ITEMS)
+                .forEach(item -> items.add(
+                        item.hasLostValue() ? "" : item.value().toStringUtf8().strip()));
         return items;
     }
 

@@ -25,6 +25,8 @@ import dev.driftwood.replication.revival.RevivalPlan.Preference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +55,7 @@ class RetiredCopiesTest {
     private Node a;
     private Node b;
     private Node c;
-    private int lengthOfTheNewest;
+    private List<String> itemsOfTheNewest = List.of();
 
     @BeforeEach
     void start() throws IOException, GroupFailure {
@@ -153,13 +155,33 @@ class RetiredCopiesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDamagedCopyThatIsChosenGivesItsLaterWrites(boolean isFlushed) throws Exception {
+    void aDamagedCopyThatIsChosenGivesAllElseAndIsCopiedOnceItsLostRowHasGone(boolean isFlushed) throws Exception {
         var _ = damageTheNewestCopies(isFlushed);
 
         RevivalPlan plan = reviveWith(Map.of(SHARD, Preference.DAMAGED), false);
 
         assertThat(plan.lossOf(plan.steps().getFirst())).contains("its damaged rows");
-        assertThat(holderOf(SHARD).length()).isEqualTo(lengthOfTheNewest);
+        Node heir = holderOf(SHARD);
+        assertThat(heir.length()).isEqualTo(itemsOfTheNewest.size());
+        var expected = new ArrayList<>(itemsOfTheNewest);
+        expected.set(0, "");
+        assertThatThrownBy(() -> heir.query(ByteString.EMPTY, Duration.ofSeconds(3)))
+                .isInstanceOf(NotApplied.class);
+        cluster.runUntil(() -> heir.replica().filter(Replica::hasLostRows).isPresent());
+        List<String> readable =
+                heir.replica().orElseThrow().read(Lists.ID, (state, _) -> Lists.itemsDespiteDamage(state));
+        assertThat(readable).isEqualTo(expected);
+
+        heir.save(Lists.END_OF_THE_FIRST);
+        expected.removeFirst();
+        expected.add(Lists.END_OF_THE_FIRST);
+        cluster.want(heir, heir.equals(a) ? b : a, c);
+        cluster.runUntil(() -> Stream.of(a, b, c)
+                .allMatch(node -> node.localItems().stream()
+                        .distinct()
+                        .toList()
+                        .equals(expected.stream().distinct().toList())));
+        assertThat(c.localItems()).containsSequence(itemsOfTheNewest.subList(1, itemsOfTheNewest.size()));
     }
 
     /** Returns the item that only the oldest copy, which is c's, can still read. */
@@ -173,7 +195,7 @@ class RetiredCopiesTest {
         for (int i = 0; i < 110; i++) {
             a.save("only in the damaged copies");
         }
-        lengthOfTheNewest = a.length();
+        itemsOfTheNewest = a.items();
         stopAndDamage(item, isFlushed);
         cluster.retire(a, b, c);
         return item;

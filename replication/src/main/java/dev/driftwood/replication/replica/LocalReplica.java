@@ -210,6 +210,11 @@ public final class LocalReplica implements Replica {
         return state.isDamaged() || raft.lacksState();
     }
 
+    @Override
+    public boolean hasLostRows() {
+        return state.bearsDamage();
+    }
+
     /** Whether damage has stopped its state, or may again before it has caught up with its own log. */
     boolean isHeldUpByDamage() {
         return state.isDamaged() || (state.bearsDamage() && applied().getIndex() < endAtOpening);

@@ -295,6 +295,10 @@ public final class ShardClient {
         groups.noteHeadway(bytesToCheck);
     }
 
+    public boolean hasLostRowsHere(ShardId shard) {
+        return groups.replica(shard).map(Replica::hasLostRows).orElse(false);
+    }
+
     public boolean isLedHere(ShardId shard) {
         return groups.replica(shard).map(Replica::isLeader).orElse(false);
     }

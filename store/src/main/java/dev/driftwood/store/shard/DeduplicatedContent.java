@@ -13,6 +13,11 @@ final class DeduplicatedContent {
         return sharers(table, shared) > 0;
     }
 
+    static boolean areLost(TableView table, Shared shared) {
+        var rows = table.scanPrefix(RowKeys.sharedBytes(shared.getSha256())).iterator();
+        return rows.hasNext() && rows.next().hasLostValue();
+    }
+
     static ByteString read(TableView table, Shared shared) {
         return table.get(RowKeys.sharedBytes(shared.getSha256())).orElseThrow();
     }

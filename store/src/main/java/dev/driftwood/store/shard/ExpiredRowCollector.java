@@ -195,7 +195,7 @@ final class ExpiredRowCollector {
                 return;
             }
             state.setDroppedDeleteMillis(Math.max(state.getDroppedDeleteMillis(), expiry.getDeletedMillis()));
-            if (!unpin(expiry.getNameBytes(), expiry.getChain())) {
+            if (expiry.getChain() != 0 && !unpin(expiry.getNameBytes(), expiry.getChain())) {
                 return;
             }
             table.delete(RowKeys.deleteExpiry(serial));

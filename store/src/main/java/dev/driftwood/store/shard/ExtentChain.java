@@ -150,6 +150,32 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
         }
     }
 
+    /** If that was all that kept the chain, a later tick drops it. */
+    void unpin() {
+        var pinned = PinnedChain.read(table, name, chain);
+        if (pinned.goesWithItsPin()) {
+            ExpiredRowCollector.enqueue(table, state, name, Expiry.newBuilder().setChain(chain));
+        }
+        pinned.unpin(table);
+    }
+
+    /** Whether the chain keeps a row alive that this replica cannot read. */
+    static boolean hasLostBytes(TableView table, ByteString name, long chain, boolean followsLinks) {
+        for (var row : table.scan(RowKeys.extent(name, chain, 0), RowKeys.extent(name, chain + 1, 0))) {
+            if (row.hasLostValue()) {
+                return true;
+            }
+            Extent extent = RowDecoder.parse(row.value(), Extent.parser());
+            if ((extent.hasShared() && DeduplicatedContent.areLost(table, extent.getShared()))
+                    || (extent.hasLink()
+                            && followsLinks
+                            && hasLostBytes(table, name, extent.getLink().getChain(), false))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void drop(TableView.Entry row) {
         table.delete(row.key());
         // Only an inline extent is long, and that one holds nothing else.
@@ -162,15 +188,7 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
         } else if (extent.hasShared()) {
             DeduplicatedContent.release(table, extent.getShared());
         } else if (extent.hasLink()) {
-            var linked = PinnedChain.read(table, name, extent.getLink().getChain());
-            if (linked.goesWithItsPin()) {
-                ExpiredRowCollector.enqueue(
-                        table,
-                        state,
-                        name,
-                        Expiry.newBuilder().setChain(extent.getLink().getChain()));
-            }
-            linked.unpin(table);
+            new ExtentChain(table, state, name, extent.getLink().getChain()).unpin();
         }
     }
 }

@@ -35,6 +35,34 @@ record KeptDeletes(TableView table, ByteString name) {
         shard.table().put(RowKeys.deleted(name, version.getNumber()), version.toByteString());
     }
 
+    /** Its place in the queue stays, so that serials have no gaps. */
+    static void dropEarly(ShardUpdate shard, long serial) {
+        ByteString row = RowKeys.deleteExpiry(serial);
+        RowDecoder.get(shard.table(), row, DeleteExpiry.parser())
+                .filter(expiry -> expiry.getChain() != 0)
+                .ifPresent(expiry -> {
+                    shard.table().delete(RowKeys.deleted(expiry.getNameBytes(), expiry.getVersion()));
+                    new ExtentChain(shard.table(), shard.state(), expiry.getNameBytes(), expiry.getChain()).unpin();
+                    shard.table()
+                            .put(
+                                    row,
+                                    expiry.toBuilder()
+                                            .clearChain()
+                                            .clearSize()
+                                            .build()
+                                            .toByteString());
+                    shard.state()
+                            .setDroppedDeleteMillis(
+                                    Math.max(shard.state().getDroppedDeleteMillis(), expiry.getDeletedMillis()));
+                });
+    }
+
+    static boolean hasLostBytes(TableView table, long serial) {
+        return RowDecoder.get(table, RowKeys.deleteExpiry(serial), DeleteExpiry.parser())
+                .filter(expiry -> ExtentChain.hasLostBytes(table, expiry.getNameBytes(), expiry.getChain(), true))
+                .isPresent();
+    }
+
     Optional<Version> find(long number) {
         return RowDecoder.get(table, RowKeys.deleted(name, number), Version.parser());
     }

@@ -121,6 +121,10 @@ public final class ObjectMachine implements ReplicatedMachine {
                         command.getReleaseDeletesThrough(), state.getDeletesReleased(), state.getDeletesKept()));
                 yield Applied.newBuilder();
             }
+            case DROP_KEPT_DELETE -> {
+                KeptDeletes.dropEarly(shard, command.getDropKeptDelete());
+                yield Applied.newBuilder();
+            }
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART ->

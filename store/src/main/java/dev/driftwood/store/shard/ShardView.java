@@ -266,6 +266,10 @@ public final class ShardView {
         return kept;
     }
 
+    public boolean hasLostBytesOfKeptDelete(long serial) {
+        return KeptDeletes.hasLostBytes(table, serial);
+    }
+
     public Scanned scan(Scan request) {
         return new ShardScan(table, range, era, request).run();
     }

@@ -71,6 +71,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
         // After a split, the other half's rows should be gone before this one is copied or rewritten.
         boolean isDue = nextTick.hasPassed();
         if ((isDue || !state.getStraysFrom().isEmpty()) && shards.isLedHere(shard)) {
+            dropLostDeletes(state);
             tick(isDue ? period : Duration.ZERO);
             // Waiting for the next look would lose that time from every period.
             shards.readHere(shard, (view, _) -> view.state()).ifPresent(this::watch);
@@ -100,6 +101,22 @@ final class ShardClockTicker implements PeriodicTask.Round {
         while (more) {
             more = shards.propose(shard, command, Deadline.after(PROPOSAL_PATIENCE))
                     .getMore();
+        }
+    }
+
+    /** They cannot be undone, and would keep the shard from getting other holders for as long as deletes are kept. */
+    private void dropLostDeletes(ShardState state) throws NotApplied, OutcomeUnknown {
+        for (long next = state.getDeletesDropped() + 1;
+                next <= state.getDeletesKept() && shards.hasLostRowsHere(shard);
+                next++) {
+            long serial = next;
+            if (shards.readHere(shard, (view, _) -> view.hasLostBytesOfKeptDelete(serial))
+                    .orElse(false)) {
+                shards.propose(
+                        shard,
+                        Command.newBuilder().setDropKeptDelete(serial).build(),
+                        Deadline.after(PROPOSAL_PATIENCE));
+            }
         }
     }
 

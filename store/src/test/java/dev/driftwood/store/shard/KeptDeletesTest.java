@@ -119,6 +119,25 @@ class KeptDeletesTest {
     }
 
     @Test
+    void oneWhoseBytesAreLostGoesBeforeItsTurnAndAlone() {
+        for (String key : List.of("a", "b")) {
+            send(shard.uploaded(putting(key, key, Condition.ALWAYS)));
+            delete(key);
+        }
+        age(shard, KEEP_REPLACED);
+
+        for (int sends = 0; sends < 2; sends++) {
+            shard.apply(Command.newBuilder().setDropKeptDelete(2).build());
+        }
+
+        age(shard, MemoryShard.TICKET_LIFE + 1);
+        assertThat(kept(shard, "b", 0)).isEmpty();
+        assertThat(shard.files.values()).containsExactly("a");
+        age(shard, DAY);
+        assertNothingIsLeft(shard);
+    }
+
+    @Test
     void whatIsNoLongerKeptIsNotPutBack() {
         long number = put("a", "old");
         delete("a");

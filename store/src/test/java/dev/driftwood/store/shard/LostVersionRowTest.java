@@ -14,12 +14,14 @@ import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,8 +56,44 @@ class LostVersionRowTest {
         }
     }
 
+    @Test
+    void aKeptDeleteWhoseBytesAreLostIsFoundThoughItIsOnlyALink(@TempDir Path folder) throws Exception {
+        var machines = new MachineRegistry();
+        machines.register(new ObjectMachine(new ObjectHeat(() -> 0)));
+        var bytes = ByteString.copyFromUtf8("x".repeat(5000));
+        try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime)) {
+            try (var state = new ReplicaDatabase(SHARD, folder, memory)) {
+                state.apply(1, 1, entryOf(new Mutation.Put(NAME, bytes, Metadata.NONE, Condition.ALWAYS), 1), machines);
+                state.flush();
+            }
+            try (var blobs = Files.newDirectoryStream(folder, "*.blob")) {
+                Files.delete(blobs.iterator().next());
+            }
+
+            try (var state = ReplicaDatabase.despiteDamage(SHARD, folder, memory)) {
+                var first = new ObjectVersion(NAME, 1, bytes.size(), "", Instant.EPOCH, Metadata.NONE);
+                var delete = new Mutation.Delete(NAME, Condition.ALWAYS);
+                var sound = new Mutation.Put(NAME, bytes, Metadata.NONE, Condition.ALWAYS);
+                int index = 1;
+                for (Mutation next :
+                        List.of(delete, new Mutation.PutBack(first, Condition.ALWAYS), delete, sound, delete)) {
+                    index++;
+                    state.apply(1, index, entryOf(next, index), machines);
+                }
+
+                List<Boolean> areLost = state.read(
+                        ObjectMachine.ID.value(),
+                        (table, _) -> LongStream.rangeClosed(1, 3)
+                                .mapToObj(serial -> KeptDeletes.hasLostBytes(table, serial))
+                                .toList());
+                assertThat(areLost).containsExactly(true, true, false);
+            }
+        }
+    }
+
     private static List<Command> entryOf(Mutation mutation, int nonce) {
         var body = dev.driftwood.store.wire.Command.newBuilder().setWrite(WriteCommands.write(mutation, Instant.EPOCH));
+        body.getWriteBuilder().getAdmittedByBuilder().setRevision(1);
         body.getWriteBuilder().getTicketBuilder().setNonce(nonce);
         return List.of(Command.newBuilder()
                 .setMachine(ObjectMachine.ID.value())
