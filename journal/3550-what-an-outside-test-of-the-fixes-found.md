@@ -23,3 +23,5 @@ objects, also those that were written again. After an unmount, a restart and a r
 - `BackupTest`'s check for 404 now follows `--verify`, so it proves nothing. `PartialRestoreTest` covers the new rule.
 - `RetiredCopiesTest` checks only the length of a damaged copy that is chosen, and does not replicate from it.
 - `JobsTest` no longer races a write with its delete.
+
+All five have those cases now. One gap is left: amid faults, calls may begin out of order, so `TriggerCheck` then still excuses a missed version after any later delete.

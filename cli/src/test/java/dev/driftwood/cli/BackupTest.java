@@ -158,7 +158,12 @@ class BackupTest {
         Files.write(large, new byte[LARGE.length]);
         assertThat(NEW.fails("restore", "--verify", "--from", FOLDER.toString()))
                 .contains("plain/in/large", "is damaged");
-        assertThat(target.head("plain").status()).isEqualTo(404);
+        try (var fresh = new Terminal()) {
+            NodeClient restored = start(fresh, 1).client();
+            assertThat(fresh.fails("restore", "--from", FOLDER.toString())).contains("plain/in/large", "is damaged");
+            assertThat(restored.head("plain/in/large").status()).isEqualTo(404);
+            assertThat(restored.head("plain/empty").status()).isEqualTo(200);
+        }
 
         Files.writeString(fileWhere(file -> file.getName().startsWith("manifest")), "rotten");
         assertThat(backUp("--keep", "7").path("copied_bytes").asInt()).isEqualTo(LARGE.length);

@@ -28,8 +28,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Tools move by a copy and a delete. Here the copy is onto itself, so the delete takes the only object, and undelete brings it back. */
 class SelfMoveTest {
     private static final Terminal TERMINAL = new Terminal();
-    private static final String VERSIONING =
-            "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+
+    private static final String S3CMD = "s3cmd --no-ssl --host ${URL#*//} --host-bucket ${URL#*//} mv --recursive"
+            + " --add-header Cache-Control:no-store %s s3://$AT/ s3://$AT/";
+    private static final String RCLONE = """
+            for name in old new; do
+              printf '[%%s]\\ntype=s3\\nprovider=Other\\nenv_auth=true\\nendpoint=%%s\\n' $name $URL
+            done >rclone.conf
+            rclone --config rclone.conf move %s old:$AT new:$AT""";
 
     /** The AWS CLI copies so much in parts. */
     private static final byte[] LARGE = new byte[9 << 20];
@@ -47,7 +53,9 @@ class SelfMoveTest {
         other = cluster.nodes().getLast().client();
         Retrying.untilOk(Duration.ofMinutes(1), () -> other.createBucket("box"));
         one.createBucket("kept").orThrow();
-        enableVersioning("kept");
+        setVersioning("kept", "Enabled");
+        one.createBucket("paused").orThrow();
+        setVersioning("paused", "Suspended");
         new Random(1).nextBytes(LARGE);
     }
 
@@ -80,24 +88,51 @@ class SelfMoveTest {
                 named(
                         "the AWS CLI",
                         tool("aws --endpoint-url $URL s3 mv s3://$AT/ s3://$AT --recursive --metadata by=me")),
+                named("a copy with another time", eachObject(name -> {
+                    one.put(
+                                    name,
+                                    "",
+                                    "x-amz-copy-source",
+                                    name,
+                                    "x-amz-metadata-directive",
+                                    "REPLACE",
+                                    "x-amz-meta-mtime",
+                                    "2")
+                            .orThrow();
+                    other.delete(name).orThrow();
+                })),
+                named("a copy in parts with another time", eachObject(name -> {
+                    copyInPartsOntoItself(name);
+                    other.delete(name).orThrow();
+                })),
+                named("a copy of a source that is named by its version", eachObject(name -> {
+                    String id =
+                            one.head(name).orThrow().header("x-amz-version-id").orElse("null");
+                    one.put(
+                                    name,
+                                    "",
+                                    "x-amz-copy-source",
+                                    name + "?versionId=" + id,
+                                    "x-amz-metadata-directive",
+                                    id.equals("null") ? "REPLACE" : "COPY")
+                            .orThrow();
+                    other.delete(name).orThrow();
+                })),
+                named("s3cmd", tool(S3CMD.formatted(""))),
                 named(
-                        "s3cmd",
-                        tool("s3cmd --no-ssl --host ${URL#*//} --host-bucket ${URL#*//} mv --recursive"
-                                + " --add-header Cache-Control:no-store s3://$AT/ s3://$AT/")),
-                named("rclone with two names for the cluster", tool("""
-                        for name in old new; do
-                          printf '[%s]\\ntype=s3\\nprovider=Other\\nenv_auth=true\\nendpoint=%s\\n' $name $URL
-                        done >rclone.conf
-                        rclone --config rclone.conf move old:$AT new:$AT""")));
+                        "s3cmd in parts",
+                        tool(S3CMD.formatted("--config <(printf '[default]\\nmultipart_copy_chunk_size_mb=5\\n')"))),
+                named("rclone with two names for the cluster", tool(RCLONE.formatted(""))),
+                named("rclone in parts", tool(RCLONE.formatted("--ignore-times --s3-upload-cutoff 5M"))));
     }
 
     @ParameterizedTest
     @MethodSource("moves")
     void aMoveOntoItselfDeletesAndCanBeUndoneInEveryBucket(Consumer<String> move) {
-        for (String bucket : List.of("box", "kept")) {
+        for (String bucket : List.of("box", "kept", "paused")) {
             String folder = bucket + "/" + UUID.randomUUID();
-            one.put(folder + "/small", SMALL).orThrow();
-            one.put(folder + "/large", LARGE).orThrow();
+            one.put(folder + "/small", SMALL, "x-amz-meta-mtime", "1").orThrow();
+            one.put(folder + "/large", LARGE, "x-amz-meta-mtime", "1").orThrow();
             Instant before = Instant.now();
 
             move.accept(folder);
@@ -125,7 +160,7 @@ class SelfMoveTest {
         assertThat(one.put("named/a", "", "x-amz-copy-source", "named/a?versionId=null")
                         .status())
                 .isEqualTo(400);
-        enableVersioning("named");
+        setVersioning("named", "Enabled");
         String id = one.put("named/a", "bytes").header("x-amz-version-id").orElseThrow();
 
         var restored = one.put("named/a", "", "x-amz-copy-source", "named/a?versionId=" + id);
@@ -160,14 +195,32 @@ class SelfMoveTest {
         };
     }
 
-    private static void enableVersioning(String bucket) {
-        one.send("PUT", "/" + bucket + "?versioning", BodyPublishers.ofString(VERSIONING))
+    private static void setVersioning(String bucket, String status) {
+        one.send(
+                        "PUT",
+                        "/" + bucket + "?versioning",
+                        BodyPublishers.ofString(
+                                "<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>"))
                 .orThrow();
     }
 
     private static void copyOntoItself(String name) {
         one.put(name, "", "x-amz-copy-source", name, "x-amz-metadata-directive", "REPLACE")
                 .orThrow();
+    }
+
+    private static void copyInPartsOntoItself(String name) {
+        String upload = "/" + name + "?uploadId="
+                + elementOf(one.send("POST", "/" + name + "?uploads", "x-amz-meta-mtime", "2"), "UploadId");
+        Response part = one.send("PUT", upload + "&partNumber=1", BodyPublishers.noBody(), "x-amz-copy-source", name);
+        String parts =
+                "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                        .formatted(elementOf(part, "ETag"));
+        one.send("POST", upload, BodyPublishers.ofString(parts)).orThrow();
+    }
+
+    private static String elementOf(Response reply, String name) {
+        return reply.orThrow().text().split("</?" + name + ">", -1)[1];
     }
 
     private static Response deleteInBatch(String folder, String... names) {

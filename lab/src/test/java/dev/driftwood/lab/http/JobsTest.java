@@ -187,6 +187,29 @@ class JobsTest {
         assertThat(owner.get("outputs/gone").text()).isEqualTo("write gone/a.JPG\ndelete gone/a.JPG\n".repeat(3));
     }
 
+    @Test
+    void aWriteThatRacesItsDeleteIsActedOnBeforeThatOrNeverAndEveryDeleteIsInOrder() {
+        ask("put_trigger", 200, "PUT", "/v1/triggers/raced", """
+                {"prefix": "inbox/raced/", "on": ["write", "delete"], "function": "append",
+                 "arguments": {"key": "outputs/raced", "line": "{event} {version}"}}""");
+        owner.put("outputs/raced", "").orThrow();
+        var expected = new ArrayList<String>();
+        for (int version = 1; version < 60; version += 2) {
+            owner.put("inbox/raced/a", "x").orThrow();
+            // Every fifth delete waits, so that both orders occur.
+            String write = "write " + version;
+            if (version % 5 == 0) {
+                await().atMost(PATIENCE).until(() -> linesOf("raced").contains(write));
+            }
+            owner.delete("inbox/raced/a").orThrow();
+            linesOf("raced").stream().filter(write::equals).limit(1).forEach(expected::add);
+            expected.add("delete " + (version + 1));
+        }
+
+        awaitDrained("raced", expected.size());
+        assertThat(linesOf("raced")).isEqualTo(expected);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             'rate': 0             | rate

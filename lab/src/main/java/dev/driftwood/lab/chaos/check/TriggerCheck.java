@@ -16,13 +16,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Whether each version under a trigger's prefix was acted on exactly once, and nothing else was. A version may be
- * left out only if its object was deleted after it. The workload writes under a
+ * left out only if its object was deleted before its turn, and nothing is committed for it after that. The workload writes under a
  * prefix only after its trigger has been made, and the trigger appends two lines to the object's tally for each version.
  */
 final class TriggerCheck {
@@ -36,6 +37,8 @@ final class TriggerCheck {
         final TreeSet<Long> written = new TreeSet<>();
         final Set<Long> deletions = new HashSet<>();
         final Set<Long> drafts = new HashSet<>();
+        final TreeMap<Long, Span> savedWrites = new TreeMap<>();
+        final TreeMap<Long, Span> savedDeletions = new TreeMap<>();
         boolean mayHaveBeenDeleted;
         boolean isInDoubt;
         boolean hasADeletionInDoubt;
@@ -61,10 +64,31 @@ final class TriggerCheck {
 
         /** A deletion whose number nobody heard must fit among the later numbers, or have left the object missing. */
         boolean mayBeDeletedAfter(long version) {
-            return deletions.stream().anyMatch(deletion -> deletion > version)
+            return deletions.stream().anyMatch(deletion -> deletion > version && !drafts.contains(deletion))
                     || (hasADeletionInDoubt
                             && (lastMissedAt >= lastFoundAt
                                     || written.tailSet(version, false).size() < written.last() - version));
+        }
+
+        /** The first that certainly came after the version. One that its own invocation undid deleted nothing. */
+        Optional<Map.Entry<Long, Span>> deletionAfter(long version) {
+            return savedDeletions.tailMap(version, false).entrySet().stream()
+                    .filter(deletion -> !drafts.contains(deletion.getKey()))
+                    .findFirst();
+        }
+
+        /** Calls begin in the order of their versions, unless a fault has made one late. So a later one shows that this had its turn. */
+        boolean wasOvertaken(long version, Set<Long> actedOn, Predicate<Span> wasCalm) {
+            Span write = savedWrites.get(version);
+            return write != null
+                    && !hasADeletionInDoubt
+                    && deletionAfter(version)
+                            .filter(deletion ->
+                                    actedOn.stream().anyMatch(later -> version < later && later < deletion.getKey()))
+                            .filter(deletion -> wasCalm.test(new Span(
+                                    write.start() - DRAINING_MICROS,
+                                    deletion.getValue().end())))
+                            .isPresent();
         }
 
         void add(KeyAccess access) {
@@ -75,8 +99,13 @@ final class TriggerCheck {
                     isInDoubt |= write.version() == 0;
                     hasADeletionInDoubt |= write.version() == 0;
                     deletions.add(write.version());
+                    savedDeletions.put(write.version(), write.by().span());
                 }
-                case KeyAccess.Write write when write.version() > 0 -> written.add(write.version());
+                case KeyAccess.Write write
+                when write.version() > 0 -> {
+                    written.add(write.version());
+                    savedWrites.put(write.version(), write.by().span());
+                }
                 case KeyAccess.Write _ -> isInDoubt = true;
                 case KeyAccess.Draft draft -> drafts.add(draft.version());
                 case KeyAccess.Read read -> {
@@ -97,12 +126,13 @@ final class TriggerCheck {
 
     private TriggerCheck() {}
 
-    static List<Violation> of(List<Call> calls, List<KeyAccess> accesses) {
-        Map<Request.Tally, Call> lastReads = new HashMap<>();
+    /** @param wasCalm whether a span had no fault and no busy node */
+    static List<Violation> of(List<Call> calls, List<KeyAccess> accesses, Predicate<Span> wasCalm) {
+        Map<Request.Tally, List<Call>> reads = new HashMap<>();
         List<Call> triggers = new ArrayList<>();
         for (Call call : calls) {
             if (call.request() instanceof Request.Tally tally) {
-                lastReads.put(tally, call);
+                reads.computeIfAbsent(tally, _ -> new ArrayList<>()).add(call);
             } else if (call.request() instanceof Request.Watch && call.reply() instanceof Reply.Saved) {
                 triggers.add(call);
             }
@@ -117,9 +147,11 @@ final class TriggerCheck {
             var watch = (Request.Watch) made.request();
             objects.subMap(watch.subject(), watch.subject() + Character.MAX_VALUE)
                     .forEach((object, versions) -> {
-                        Optional<Call> read =
-                                Optional.ofNullable(lastReads.get(new Request.Tally(object, watch.trigger())));
-                        flawOf(read.flatMap(TriggerCheck::linesOf), versions)
+                        List<Call> all = reads.getOrDefault(new Request.Tally(object, watch.trigger()), List.of());
+                        Optional<Call> read = all.reversed().stream().findFirst();
+                        Optional<List<String>> tally = read.flatMap(TriggerCheck::linesOf);
+                        flawOf(tally, versions, wasCalm)
+                                .or(() -> commitAfterADeletion(tally.orElseThrow(), all, versions))
                                 .ifPresent(flaw -> violations.add(new Violation(
                                         Promise.TRIGGERED,
                                         object,
@@ -145,6 +177,8 @@ final class TriggerCheck {
             Call write = writes.get(object);
             if (call.request() instanceof Request.Put && call.reply() instanceof Reply.Saved) {
                 writes.put(object, call);
+            } else if (call.request() instanceof Request.Delete) {
+                writes.remove(object);
             } else if (call.request() instanceof Request.StartJob start) {
                 jobs.add(start.job());
             } else if (call.request() instanceof Request.Tally tally
@@ -184,7 +218,26 @@ final class TriggerCheck {
         };
     }
 
-    private static Optional<String> flawOf(Optional<List<String>> tally, Versions versions) {
+    /** It came too late if it follows the lines of a version above the deletion, or if a read that began after the deletion lacks it. */
+    private static Optional<String> commitAfterADeletion(List<String> tally, List<Call> reads, Versions versions) {
+        long highest = 0;
+        for (String line : tally) {
+            long version = Request.Tally.versionOf(line);
+            highest = Math.max(highest, version);
+            var deletion = versions.deletionAfter(version).orElse(null);
+            if (deletion != null
+                    && (highest > deletion.getKey()
+                            || reads.stream()
+                                    .filter(read -> deletion.getValue().precedes(read.span()))
+                                    .flatMap(read -> linesOf(read).stream())
+                                    .anyMatch(lines -> !lines.contains(line)))) {
+                return Optional.of("committed for version " + version + " after its object had been deleted");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> flawOf(Optional<List<String>> tally, Versions versions, Predicate<Span> wasCalm) {
         if (tally.isEmpty()) {
             return Optional.of("left a tally that could not be read");
         }
@@ -207,7 +260,9 @@ final class TriggerCheck {
             }
         }
         return versions.certain().stream()
-                .filter(version -> !byVersion.containsKey(version) && !versions.mayBeDeletedAfter(version))
+                .filter(version -> !byVersion.containsKey(version))
+                .filter(version -> !versions.mayBeDeletedAfter(version)
+                        || versions.wasOvertaken(version, byVersion.keySet(), wasCalm))
                 .findFirst()
                 .map(version -> "never acted on version " + version);
     }

@@ -79,8 +79,13 @@ public record Verdict(
         violations.addAll(AtomicityCheck.orderOf(commits));
         violations.addAll(BalanceCheck.of(commits));
         violations.addAll(deployments.conflictsWithoutARival());
-        violations.addAll(TriggerCheck.of(calls, accesses));
-        violations.addAll(TriggerCheck.lateAmong(calls, conditions, history.all(Event.Saturation.class)));
+        List<Event.Saturation> saturations = history.all(Event.Saturation.class);
+        violations.addAll(TriggerCheck.of(
+                calls,
+                accesses,
+                span -> conditions.faultsIn(span).findAny().isEmpty()
+                        && saturations.stream().noneMatch(busy -> busy.span().overlaps(span))));
+        violations.addAll(TriggerCheck.lateAmong(calls, conditions, saturations));
         violations.addAll(JobCheck.of(calls, history.all(Event.Notice.class)));
         violations.addAll(BucketCheck.of(calls, accesses));
         violations.addAll(LockCheck.of(invocations));

@@ -78,6 +78,16 @@ final class TriggerWorkload {
         }
     }
 
+    /** Races a new object's call with its delete, and then reads the tally, which may not grow any more. */
+    void writeAndDelete(String name, Keys keys, RandomGenerator random) {
+        String object = keys.own(name);
+        byte[] value = Value.of(name, 0, Value.LEAST_BYTES).bytes();
+        if (clients.put(clients.any(random), object, value, Request.ALWAYS) instanceof Reply.Saved) {
+            var _ = clients.delete(clients.any(random), object);
+            var _ = read(new Request.Tally(object, keys.bucket()));
+        }
+    }
+
     /** Waits for the backlogs to drain, and then reads the tally of each of the objects under each trigger. */
     void audit(Collection<String> objects) {
         Deadline draining = Deadline.after(DRAINING);

@@ -325,6 +325,8 @@ public final class Workload {
         }
         if (percentile >= 90) {
             Objects.requireNonNull(tallies).writeAndFollow(name + "-timed", keys, random);
+        } else if (percentile >= 85) {
+            Objects.requireNonNull(tallies).writeAndDelete(name + "-deleted", keys, random);
         }
     }
 

@@ -25,7 +25,10 @@ class TriggerCheckTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             1 2,      1.0 1.1 2.0 2.1,
-            1 -2 3,   3.0 3.1 1.0 1.1,
+            1 2,      2.0 2.1 1.0 1.1,
+            1 -2 3,   3.0 3.1 1.0 1.1,          version 1 after its object had been deleted
+            1 2 -3,   2.0 2.1,                  never acted on version 1
+            1 2 -3,   1.0 1.1,
             1 ? -3,   1.0 1.1 2.0 2.1,
             1 ? -3,   1.0 1.1,
             1 -2 3,   3.0 3.1,
@@ -51,7 +54,8 @@ class TriggerCheckTest {
 
         List<Violation> found = TriggerCheck.of(
                 calls,
-                Stream.of(writes.split(" ")).map(TriggerCheckTest::access).toList());
+                Stream.of(writes.split(" ")).map(TriggerCheckTest::access).toList(),
+                _ -> true);
 
         if (flaw == null) {
             assertThat(found).isEmpty();
@@ -62,6 +66,19 @@ class TriggerCheckTest {
                     .asString()
                     .contains(flaw);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 1"})
+    void aTallyMayNotGrowOnceItsObjectHasBeenDeleted(long emptyAt, int violations) {
+        var tally = new Request.Tally(KEY, "t");
+        List<Call> calls = List.of(
+                new Call(SPAN, "s0", new Request.Watch("box/", "t"), new Reply.Saved(0)),
+                new Call(new Span(emptyAt, 3), "s0", tally, new Reply.Found(1, CONTENT, List.of(), null)),
+                new Call(new Span(4, 5), "s0", tally, new Reply.Found(2, CONTENT, List.of("1.0:48", "1.1:48"), null)));
+
+        assertThat(TriggerCheck.of(calls, List.of(access("1"), access("-2")), _ -> false))
+                .hasSize(violations);
     }
 
     @Test
