@@ -235,6 +235,8 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3711](3711-a-silent-node-costs-half-a-second.md) | A silent node costs about half a second | |
 | [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work | |
 | [3620](3620-calls-that-only-wait-filled-the-bound.md) | Calls that only waited filled the bound | |
+| [3770](3770-shards-split-by-size-and-load.md) | Shards split by their size and their load | |
+| [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work, which is not in the product yet | |
 
 ## Clients, the network and the JVM
 

@@ -113,6 +113,7 @@ final class Node implements AutoCloseable {
         config.transport().tls().ifPresent(tls -> watchCertificates(tls));
 
         var health = new HealthCheck(transport, maps, liveness, groups, membership, functions);
+        membership.measureShardsWith(store::bytesOfLedShard);
         groups.start();
         membership.start();
         store.start();

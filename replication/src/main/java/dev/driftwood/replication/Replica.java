@@ -1,6 +1,7 @@
 package dev.driftwood.replication;
 
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.KeyHash;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -26,6 +27,18 @@ public interface Replica {
     /** Whether it runs with rows that no holder can read. It can be copied to no other node until those have been deleted. */
     default boolean hasLostRows() {
         return false;
+    }
+
+    /** How many commands for keys it has been asked to commit since it was opened, and the keys of the last few. */
+    record Commands(long count, List<KeyHash> latest) {}
+
+    default Commands commands() {
+        return new Commands(0, List.of());
+    }
+
+    /** About how much its table would take on the disk without its deleted rows. */
+    default long liveTableBytes() throws NotApplied {
+        return 0;
     }
 
     /** One of the files that hold the table. A later file has a higher number. */

@@ -8,7 +8,9 @@ import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
@@ -62,6 +64,7 @@ import dev.driftwood.store.turn.KeyLeaderCalls;
 import dev.driftwood.store.turn.TurnService;
 import dev.driftwood.store.upkeep.BucketUsageMeter;
 import dev.driftwood.store.upkeep.RevivedCatalogRepair;
+import dev.driftwood.store.upkeep.ShardSizes;
 import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
 import dev.driftwood.store.wire.LifecycleRules;
@@ -81,6 +84,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One node's part in the store. Construct it before the groups start, and {@link #start} it after. */
@@ -109,6 +113,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final PeriodicTask expiry;
     private final PeriodicTask catalogRepair;
     private final PeriodicTask usage;
+    private final ShardSizes sizes;
+    private final PeriodicTask sizing;
 
     public ReplicatedStore(
             StoreSettings settings,
@@ -125,6 +131,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 settings.readCacheBytes(),
                 1 + settings.folders().extra().size(),
                 System::nanoTime);
+        Consumer<ClusterMap> makeRoom =
+                map -> pool.makeRoomFor(map.groupsOn(transport.self()).size());
+        maps.onChange(makeRoom);
+        makeRoom.accept(maps.current());
         BlobStore shelf = new BlobStore(settings.folders(), settings.diskReserveBytes(), pool);
         DeletionFence deletionFence = new DeletionFence(shelf);
         ChunkFetcher puller = new ChunkFetcher(transport, maps, liveness, meters);
@@ -181,6 +191,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new RevivedCatalogRepair(shards, catalog, MonotonicClock.SYSTEM));
         usage = new PeriodicTask(
                 "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters));
+        sizes = new ShardSizes(shards, MonotonicClock.SYSTEM);
+        sizing = new PeriodicTask("store-sizes", ShardSizes.INTERVAL, sizes);
         var permits = new BucketWritePermits(catalog, indexes);
         var dates = new VerifiedWallClock(InstantSource.system(), MonotonicClock.SYSTEM, time);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
@@ -215,6 +227,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         groups.reportFiles(upkeep::holdings);
     }
 
+    /** See {@link ShardSizes#of}. */
+    public long bytesOfLedShard(Replica leader) {
+        return sizes.of(leader);
+    }
+
     LifecycleEnforcer lifecycleEnforcer() {
         return enforcer;
     }
@@ -225,6 +242,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         expiry.start();
         catalogRepair.start();
         usage.start();
+        sizing.start();
         listings.start();
         readers.remote().start();
     }
@@ -464,6 +482,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         expiry.close();
         catalogRepair.close();
         usage.close();
+        sizing.close();
         listings.close();
         upkeep.close();
         // A successor in this process has a pool of its own.

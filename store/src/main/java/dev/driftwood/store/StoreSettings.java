@@ -2,6 +2,7 @@ package dev.driftwood.store;
 
 import dev.driftwood.store.file.DiskFolders;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * @param folders where this node keeps its files
@@ -15,6 +16,7 @@ import java.time.Duration;
  *     sooner after its upload began, and a client's write is remembered this long
  * @param diskReserveBytes files are refused once the disk has less than this free, or a quarter of it if that is less
  * @param repairBytesPerSecond how fast this node fetches files that it lacks
+ * @param scrubBytesPerSecond if the operator said
  * @param scrubPause the rest between two passes over a shard's files
  */
 public record StoreSettings(
@@ -28,5 +30,14 @@ public record StoreSettings(
         Duration uploadLife,
         long diskReserveBytes,
         long repairBytesPerSecond,
-        long scrubBytesPerSecond,
-        Duration scrubPause) {}
+        Optional<Long> scrubBytesPerSecond,
+        Duration scrubPause) {
+    private static final long LEAST_SCRUB_BYTES_PER_SECOND = 16 << 20;
+    private static final Duration LONGEST_SCRUB = Duration.ofDays(7);
+
+    /** The bytes a second at which to scrub disks that hold so many. */
+    public long scrubRateFor(long usedBytes) {
+        return scrubBytesPerSecond.orElse(
+                Math.max(LEAST_SCRUB_BYTES_PER_SECOND, Math.ceilDiv(usedBytes, LONGEST_SCRUB.toSeconds())));
+    }
+}

@@ -34,6 +34,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +80,7 @@ class ReceiptExpiryTest {
                 life,
                 0,
                 MIB,
-                MIB,
+                Optional.of((long) MIB),
                 life);
         try (var transport = new Transport(
                         ShardsInMemory.HOLDER,

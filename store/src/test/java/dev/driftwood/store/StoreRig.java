@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -164,7 +165,7 @@ final class StoreRig implements AutoCloseable {
                 uploadLife,
                 diskReserveBytes,
                 1000 * MIB,
-                1000 * MIB,
+                Optional.of(1000L * MIB),
                 scrubPause);
         var store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), groups, meters);
         store.resolveRoundsAt(homes);

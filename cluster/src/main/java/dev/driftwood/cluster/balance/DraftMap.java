@@ -4,6 +4,7 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.ShardId;
 import java.util.Collection;
@@ -25,6 +26,7 @@ final class DraftMap {
     private final Map<NodeId, ReplicaCandidate> hosts = new LinkedHashMap<>();
     private final Map<GroupId, GroupPlacement> groups = new LinkedHashMap<>();
     private final long racks;
+    private final long partsOfWidest;
 
     DraftMap(ClusterMap base, Set<NodeId> silent, PlacementExclusions placementExclusions) {
         this.base = base;
@@ -36,6 +38,8 @@ final class DraftMap {
                         new ReplicaCandidate(
                                 member, weights.weightOf(member), silent.contains(member.id()), placementExclusions)));
         this.racks = hosts.values().stream().map(host -> host.rack).distinct().count();
+        this.partsOfWidest =
+                base.ranges().stream().mapToLong(HashRange::parts).min().orElseThrow();
         base.groups().forEach(this::put);
     }
 
@@ -58,6 +62,13 @@ final class DraftMap {
 
     GroupPlacement group(GroupId id) {
         return Objects.requireNonNull(groups.get(id));
+    }
+
+    /** A shard's hashes, and so its data, as a share of the widest shard's. It is a power of two, so sums are exact. */
+    double widthOf(GroupId shard) {
+        return base.rangeOf((ShardId) shard)
+                .map(range -> (double) partsOfWidest / (double) range.parts())
+                .orElse(1.0);
     }
 
     /** How many voters the group should have, if there are hosts enough. */
@@ -136,7 +147,10 @@ final class DraftMap {
             return;
         }
         host(group.preferredLeader()).ifPresent(leader -> leader.leads += sign);
+        double width = widthOf(group.id());
         for (ReplicaCandidate host : hostsAmong(group.wanted())) {
+            host.data += sign * width;
+            host.leastWidth = Math.min(host.leastWidth, width);
             if (sign > 0) {
                 host.shards.add(group.id());
             } else {

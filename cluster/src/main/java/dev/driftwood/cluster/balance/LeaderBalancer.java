@@ -4,8 +4,10 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Evens out preferred leaders. A node can pass a leadership only to another replica of that shard, which may be just as
@@ -26,17 +28,22 @@ final class LeaderBalancer {
                     .min()
                     .orElse(0);
             int most = draft.hosts().stream().mapToInt(host -> host.leads).max().orElse(0);
+            var deadEnds = new HashSet<ReplicaCandidate>();
             // The busiest go first, so that a leadership is not passed on twice.
             for (int leads = most; leads >= fewest + 2 && !changed; leads--) {
                 for (ReplicaCandidate host : draft.hosts()) {
-                    changed |= host.leads == leads && !host.silent && relieve(draft, host);
+                    changed |= host.leads == leads && !host.silent && relieve(draft, host, deadEnds);
                 }
             }
         } while (changed);
     }
 
-    /** Searches breadth first, so the chain is as short as can be. */
-    private static boolean relieve(DraftMap draft, ReplicaCandidate busy) {
+    /**
+     * Searches breadth first, so the chain is as short as can be.
+     *
+     * @param deadEnds the nodes that a search from one as busy has passed in vain
+     */
+    private static boolean relieve(DraftMap draft, ReplicaCandidate busy, Set<ReplicaCandidate> deadEnds) {
         var reachedBy = new HashMap<ReplicaCandidate, Handover>();
         var frontier = new ArrayDeque<>(List.of(busy));
         while (!frontier.isEmpty()) {
@@ -47,7 +54,10 @@ final class LeaderBalancer {
                     continue;
                 }
                 for (ReplicaCandidate to : draft.hostsAmong(group.wanted())) {
-                    if (to.silent || to.equals(busy) || reachedBy.putIfAbsent(to, new Handover(from, shard)) != null) {
+                    if (to.silent
+                            || to.equals(busy)
+                            || deadEnds.contains(to)
+                            || reachedBy.putIfAbsent(to, new Handover(from, shard)) != null) {
                         continue;
                     }
                     if (to.leads <= busy.leads - 2) {
@@ -58,6 +68,8 @@ final class LeaderBalancer {
                 }
             }
         }
+        deadEnds.add(busy);
+        deadEnds.addAll(reachedBy.keySet());
         return false;
     }
 

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * out data, and even out leaders. Called again as moves finish, it comes to rest once nothing can be improved.
  *
  * <p>It starts from where replicas are and moves only what must move. A group changes by one voter at a time, and a node
- * that is merely silent or short of room keeps what it has and is given nothing. Shards cover equal ranges of a good hash, so their count
- * stands for their bytes, and each node gets a count that matches its {@linkplain CapacityWeights capacity}.
+ * that is merely silent or short of room keeps what it has and is given nothing. Shards cover ranges of a good hash, so their widths
+ * stand for their bytes, and each node gets a share that matches its {@linkplain CapacityWeights capacity}.
  */
 public final class RebalancePlanner {
     /** The copies of each shard. A cluster with fewer storage nodes keeps one on each, until it grows. */
@@ -143,7 +143,7 @@ public final class RebalancePlanner {
                 if (donor.fullness() <= receiver.fullness()) {
                     break;
                 }
-                if (!donor.isClearlyFullerThan(receiver)) {
+                if (!donor.isClearlyFullerThan(receiver, donor.leastWidth)) {
                     continue;
                 }
                 // Rather than settle for the next best pair, wait for the best: it saves moving a replica twice.
@@ -161,7 +161,9 @@ public final class RebalancePlanner {
     private boolean handOver(ReplicaCandidate donor, ReplicaCandidate receiver) {
         for (GroupId shard : donor.shards) {
             GroupPlacement group = draft.group(shard);
-            if (!receiver.shards.contains(shard) && mayMoveByChoice(group)) {
+            if (!receiver.shards.contains(shard)
+                    && donor.isClearlyFullerThan(receiver, draft.widthOf(shard))
+                    && mayMoveByChoice(group)) {
                 List<NodeId> staying = without(group.voters(), donor.id);
                 List<ReplicaCandidate> others = draft.hostsAmong(staying);
                 if (DraftMap.rackMates(receiver, others) <= DraftMap.rackMates(donor, others)) {

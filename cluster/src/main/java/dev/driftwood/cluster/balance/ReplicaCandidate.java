@@ -19,6 +19,12 @@ final class ReplicaCandidate {
     /** The shards that want it. */
     final Set<GroupId> shards = new LinkedHashSet<>();
 
+    /** The sum of their {@linkplain DraftMap#widthOf widths}. */
+    double data;
+
+    /** None of them is narrower. */
+    double leastWidth = 1;
+
     /** Shards that prefer it as their leader. */
     int leads;
 
@@ -49,17 +55,17 @@ final class ReplicaCandidate {
         return mayReceive() && !stalled;
     }
 
-    /** Its replicas for its size. The half makes the larger of two empty nodes the emptier. */
+    /** Its data for its size. The half makes the larger of two empty nodes the emptier. */
     double fullness() {
-        return (shards.size() + 0.5) / weight;
+        return (data + 0.5) / weight;
     }
 
     /**
-     * Whether giving the other a replica would clearly even the two out. Any fraction above a half makes each such move lower the sum
-     * of all nodes' replicas squared over their weights, so moves come to an end. This one also ignores small differences in size.
+     * Whether giving the other a replica of this width would clearly even the two out. Any fraction above a half makes each such move lower the sum
+     * of all nodes' data squared over their weights, so moves come to an end. This one also ignores small differences in size.
      */
-    boolean isClearlyFullerThan(ReplicaCandidate other) {
-        return (shards.size() - 0.75) / weight > (other.shards.size() + 0.75) / other.weight;
+    boolean isClearlyFullerThan(ReplicaCandidate other, double width) {
+        return (data - 0.75 * width) / weight > (other.data + 0.75 * width) / other.weight;
     }
 
     /**

@@ -129,7 +129,10 @@ final class ClusterController implements AutoCloseable {
         var grounds = new Grounds(map.epoch(), attendance, mapLog.groups().banned());
         if (replica.read(MapMachine.ID, (state, _) -> MapMachine.epochIn(state)) < map.epoch()) {
             // The founding map came before the group that holds it, and a revived group may have lost the latest.
-            commit(MapUpdates.whole(map));
+            // A whole map of tens of thousands of shards would not fit in one command.
+            ClusterMap committed = replica.read(MapMachine.ID, (state, _) -> MapMachine.newerThan(0, state))
+                    .orElse(ClusterMap.NONE);
+            commit(MapUpdates.between(committed, map));
         } else if (map.epoch() < leastEpoch) {
             // The disks that a revival has given up may have later maps, which nobody must adopt when they turn up.
             var later = map.at(leastEpoch, map.format());

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.cluster.balance.SplitPolicy;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.MapCommand;
@@ -15,6 +16,7 @@ import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.MapCache;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,7 +47,7 @@ import java.util.stream.Stream;
  * NodeRegistration      it asks the map's group to list it
  * ClusterController     the map's leader calls the roll, and plans where replicas should be
  * MapGossip             each new map spreads to every node, and each group's leader makes its part come true
- * ShardSplitter         they also split their shards, once the map shows that the cluster has outgrown them
+ * ShardSplitter         they also split their shards, once the cluster has outgrown them, or they are too large or too busy
  * GroupStatusReporter   those leaders tell the map what they have done, and the controller plans again
  * </pre>
  */
@@ -64,6 +67,7 @@ public final class Membership implements AutoCloseable {
             List<Address> seeds,
             Optional<Integer> foundingNodes,
             Optional<Integer> shards,
+            SplitPolicy.Limits shardLimits,
             Duration lostAfter,
             LongSupplier capacityBytes,
             Path foundingMark) {}
@@ -106,10 +110,15 @@ public final class Membership implements AutoCloseable {
         this.enrolment = new NodeRegistration(self, identity, discovery, gossip, mapLog);
         this.clusterController = new ClusterController(mapLog, gossip, settings.lostAfter());
         this.reporter = new GroupStatusReporter(mapLog);
-        this.splitter = new ShardSplitter(mapLog, transport::isUnresponsive);
+        this.splitter = new ShardSplitter(mapLog, settings.shardLimits(), transport::isUnresponsive);
         this.upgrade = new FormatUpgrade(identity, transport, mapLog, MonotonicClock.SYSTEM);
         groups.register(new MapMachine());
         measure(maps, metrics);
+    }
+
+    /** Says how many bytes each shard holds that this node leads, or 0 if that is not known. It must not block. */
+    public void measureShardsWith(ToLongFunction<Replica> sizes) {
+        splitter.measureWith(sizes);
     }
 
     /** Returns at once. The node finds and joins its cluster in the background. */

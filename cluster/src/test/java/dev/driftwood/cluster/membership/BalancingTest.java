@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.cluster.balance.RebalancePlanner;
@@ -8,6 +9,7 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapUpdates;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Members;
@@ -272,6 +274,35 @@ class BalancingTest {
                 .allMatch(shard -> map.rangeOf(shard.id()).orElseThrow().parts() == 384);
         assertWholeAndSpread(map);
         assertEven(cluster);
+    }
+
+    /** {@code -Ddoublings=4} gives what a year of outputs needs. */
+    @Test
+    void shardsThatSplitByTheirSizeMoveNoDataAndSendOnlyTheirNews() {
+        var cluster = new SimulatedCluster(LARGE, 0).withSplits();
+        int shards = LARGE.shards().size() << Integer.getInteger("doublings", 1);
+
+        cluster.isOverLimits = range -> range.parts() < shards;
+        report("splitting into " + shards, cluster.settle());
+
+        assertThat(cluster.map().shards()).hasSize(shards);
+        assertThat(cluster.copies).isEmpty();
+        assertThat(cluster.updateBytes)
+                .isLessThan(5L * MapUpdates.whole(cluster.map()).getSerializedSize());
+        assertEven(cluster);
+    }
+
+    @Test
+    void oneHugeKeyAddsOnlyAFewShardsAndAJoinStillGetsItsShareOfTheData() {
+        var cluster = new SimulatedCluster(Members.founded(6, 6), 0).withSplits();
+        Member newcomer = Members.storage(6, 7);
+
+        cluster.isOverLimits = range -> range.contains(KeyHash.of("huge"));
+        assertThat(cluster.settle().map().shards()).hasSize(28);
+        assertThat(cluster.copies).isEmpty();
+
+        cluster.join(newcomer);
+        assertThat(cluster.settle().copiedData).isCloseTo(1.0 / 7, withinPercentage(10));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.cluster.balance.SplitPolicy;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.ClusterSecret;
@@ -254,7 +255,15 @@ class FirstMapFetcherTest {
         List<Address> seeds = List.of(seedHosts).stream().map(this::address).toList();
         var self = new Member(new NodeId("s" + host, disk.hashCode()), Role.STORAGE, "r" + host, address(host));
         var settings = new Membership.Settings(
-                self.role(), self.rack(), seeds, foundingNodes, Optional.empty(), PATIENCE, () -> 0, markOf(host));
+                self.role(),
+                self.rack(),
+                seeds,
+                foundingNodes,
+                Optional.empty(),
+                new SplitPolicy.Limits(1, 1),
+                PATIENCE,
+                () -> 0,
+                markOf(host));
         var maps = new MapCache(disk);
         var network = new Transport.Settings(
                 self.address(), self.address(), new ClusterSecret("the cluster's own secret"), 1 << 24);

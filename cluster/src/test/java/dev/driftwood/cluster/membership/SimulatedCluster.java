@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** The real machine, controller's revisions and planner, with groups that make a move come true at the toss of a coin. */
@@ -46,6 +47,9 @@ final class SimulatedCluster {
     private final Set<NodeId> overdue = new HashSet<>();
     private ClusterMap map = ClusterMap.NONE;
     private boolean splits;
+
+    /** Which shards their leaders find to be over their limits. */
+    Predicate<HashRange> isOverLimits = _ -> false;
 
     /** Nodes that answer, but have been starved of CPU for as long as it takes to be declared lost. */
     final Set<NodeId> starved = new HashSet<>();
@@ -155,10 +159,11 @@ final class SimulatedCluster {
         var busy = new HashSet<NodeId>();
         for (Shard shard : map.shards()) {
             GroupPlacement group = map.group(shard.id()).orElseThrow();
-            if (SplitPolicy.shouldSplit(map, shard.id(), silent::contains)
+            HashRange range = map.rangeOf(shard.id()).orElseThrow();
+            if ((SplitPolicy.shouldSplit(map, shard.id(), silent::contains)
+                            || (isOverLimits.test(range) && SplitPolicy.mayRelieve(map, shard.id(), silent::contains)))
                     && busy.add(group.preferredLeader())
                     && random.nextBoolean()) {
-                HashRange range = map.rangeOf(shard.id()).orElseThrow();
                 report.addSplitsBuilder()
                         .setParent(shard.id().value())
                         .setFirstHash(range.upperHalf().first())

@@ -89,6 +89,19 @@ class MapCacheTest {
     }
 
     @Test
+    void aSplitCostsAPeerOnlyItsNewShardAndAMapThatLacksOneIsSentWhole() {
+        var child = new Shard(
+                new ShardId(241), first.ranges().getFirst().upperHalf().first());
+        ClusterMap split = first.with(child, GroupPlacement.founded(child.id(), first.holders(new ShardId(1))))
+                .at(2, first.format());
+        ClusterMap revived = first.at(3, first.format());
+
+        assertThat(MapUpdates.between(first, split).getSerializedSize()).isLessThan(200);
+        assertSame(MapUpdates.apply(first, MapUpdates.between(first, split)), split);
+        assertSame(MapUpdates.decode(MapUpdates.between(split, revived)), revived);
+    }
+
+    @Test
     void aPeerThatIsJustBehindIsSentOnlyTheDifference() throws IOException {
         var ahead = new MapCache(disk);
         var behind = new MapCache(Files.createDirectory(disk.resolve("peer")));

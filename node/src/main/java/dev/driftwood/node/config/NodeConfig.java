@@ -2,6 +2,7 @@ package dev.driftwood.node.config;
 
 import static java.util.function.Function.identity;
 
+import dev.driftwood.cluster.balance.SplitPolicy;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Credentials;
@@ -109,6 +110,9 @@ public record NodeConfig(
                 file.required(Setting.SEEDS, SettingParsers.listOf(SettingParsers::reachable)),
                 file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : SettingParsers.count(text)),
                 file.optional(Setting.SHARDS, SettingParsers::count),
+                new SplitPolicy.Limits(
+                        file.valueOr("512g", Setting.SHARD_SIZE, SettingParsers::bytes),
+                        file.valueOr("5000", Setting.SHARD_RATE, SettingParsers::count)),
                 file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
                 () -> capacity.orElseGet(disks::capacityBytes),
                 outsideTheData(file, name + ".founded"));
@@ -132,7 +136,7 @@ public record NodeConfig(
                 file.valueOr("1h", Setting.UPLOAD_LIFE, SettingParsers::duration),
                 file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
                 file.valueOr("1g", Setting.REPAIR_RATE, SettingParsers::bytes),
-                file.valueOr("16m", Setting.SCRUB_RATE, SettingParsers::bytes),
+                file.optional(Setting.SCRUB_RATE, SettingParsers::bytes),
                 file.valueOr("10m", Setting.SCRUB_PAUSE, SettingParsers::duration));
     }
 

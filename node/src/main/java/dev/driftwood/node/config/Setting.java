@@ -55,6 +55,8 @@ enum Setting {
     SECRET("cluster.secret", Kind.SECRET),
     FOUNDING_NODES("cluster.founding_nodes"),
     SHARDS("cluster.shards"),
+    SHARD_SIZE("cluster.shard_size"),
+    SHARD_RATE("cluster.shard_rate"),
     LOST_AFTER("cluster.lost_after"),
     DISKS("store.disks"),
     CAPACITY("store.capacity"),

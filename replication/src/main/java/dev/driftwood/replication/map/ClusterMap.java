@@ -145,6 +145,10 @@ public final class ClusterMap {
         return shards;
     }
 
+    boolean has(Shard shard) {
+        return shard.equals(shardsById.get(shard.id()));
+    }
+
     /** The hashes of each shard, in their order. */
     public List<HashRange> ranges() {
         return shards.stream()

@@ -9,6 +9,7 @@ import dev.driftwood.replication.map.wire.Profile;
 import dev.driftwood.replication.map.wire.ShardEntry;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +22,14 @@ public final class MapUpdates {
         return between(ClusterMap.NONE, map);
     }
 
+    /** It is the whole map if that lacks a shard or a group of the base, as one from after a revival may. */
     public static MapUpdate between(ClusterMap base, ClusterMap map) {
+        if (base.isFounded()
+                && !(base.shards().stream().allMatch(map::has)
+                        && base.groups().stream()
+                                .allMatch(group -> map.group(group.id()).isPresent()))) {
+            return whole(map);
+        }
         var update = MapUpdate.newBuilder()
                 .setCluster(map.cluster())
                 .setBaseEpoch(base.epoch())
@@ -53,9 +61,9 @@ public final class MapUpdates {
                         .setPreferredLeader(places.of(group.preferredLeader())));
             }
         }
-        if (!base.shards().equals(map.shards())) {
-            for (Shard shard : map.shards()) {
-                update.addShards(
+        for (Shard shard : map.shards()) {
+            if (!base.has(shard)) {
+                update.addNewShards(
                         ShardEntry.newBuilder().setShard(shard.id().value()).setFirstHash(shard.firstHash()));
             }
         }
@@ -93,9 +101,9 @@ public final class MapUpdates {
                     nodes.get(entry.getPreferredLeader()));
             groups.put(group.id(), group);
         }
-        List<Shard> shards = update.getShardsList().stream()
-                .map(entry -> new Shard(new ShardId(entry.getShard()), entry.getFirstHash()))
-                .toList();
+        var shards = new LinkedHashSet<Shard>(base.isFounded() ? base.shards() : List.of());
+        update.getNewShardsList()
+                .forEach(entry -> shards.add(new Shard(new ShardId(entry.getShard()), entry.getFirstHash())));
         return new ClusterMap(
                 update.getCluster(),
                 update.getEpoch(),

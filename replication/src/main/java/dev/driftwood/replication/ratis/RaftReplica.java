@@ -126,6 +126,7 @@ public final class RaftReplica implements AutoCloseable {
             }
             server.start();
             IdleWakeUpPatch.stopPauseMonitor(server);
+            IdleWakeUpPatch.stopAddingGroups(server);
             applying = IdleWakeUpPatch.scheduleApplier(division);
             IdleWakeUpPatch.finishAppendsInPlace(division);
             checkCarriesOnFrom(applied, division.getRaftLog());

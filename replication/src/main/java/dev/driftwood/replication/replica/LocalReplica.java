@@ -70,6 +70,7 @@ public final class LocalReplica implements Replica {
     private final RaftReplica raft;
     private final BatchingProposer proposer;
     private final SlowDiskWriteAdmission newData = new SlowDiskWriteAdmission();
+    private final CommandSample commands = new CommandSample();
     private final ReadBarrier barrier;
     private final LeaderTransferPrecheck rehearsal;
     private final LogCompaction compaction;
@@ -162,6 +163,16 @@ public final class LocalReplica implements Replica {
     @Override
     public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) throws NotApplied {
         return state.read(machine.value(), reader);
+    }
+
+    @Override
+    public Commands commands() {
+        return commands.read();
+    }
+
+    @Override
+    public long liveTableBytes() throws NotApplied {
+        return state.files().liveBytes();
     }
 
     /** Has its machine answer a query from the state as it is. */
@@ -305,6 +316,9 @@ public final class LocalReplica implements Replica {
 
     /** Commits a command, if this replica leads. */
     public Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        if (command.hasKeyHash()) {
+            commands.note(command.getKeyHash());
+        }
         if (host.syncTimeOfACommit(context().roster()).isZero() || !addsData(command)) {
             return proposer.propose(command, deadline);
         }

@@ -71,6 +71,12 @@ public final class DatabaseFiles {
         return property("live-sst-files-size") + property("live-blob-file-size");
     }
 
+    /** About what would be left of the files if they were rewritten. */
+    public long liveBytes() throws NotApplied {
+        Usage usage = usage();
+        return Math.max(0, usage.totalBytes() - usage.wastedBytes());
+    }
+
     RewritePacer pacer() {
         return pacer;
     }

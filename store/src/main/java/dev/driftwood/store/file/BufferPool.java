@@ -37,12 +37,20 @@ public final class BufferPool {
 
     private static final double MOST_SHARE_READ_AGAIN = 0.75;
 
+    /** Its log's write buffer, its threads and its open database. */
+    private static final long BYTES_OF_A_REPLICA = 3 << 20;
+
+    private static final int USUAL_REPLICAS = 24;
+
     private final long leastBytes;
     private final long capacityBytes;
     private final long cacheBytes;
     private final LongSupplier nanoTime;
     private final FrameMemory memory;
     private final Map<Path, Map<Long, Frame>> files = new HashMap<>();
+
+    private long lentBytes;
+    private long replicasBytes;
 
     // Every loaded frame that can be found is in one of these, the oldest first.
     private final SequencedSet<Frame> unread = new LinkedHashSet<>();
@@ -69,7 +77,18 @@ public final class BufferPool {
 
     /** Does without so much of its memory until it is told otherwise. */
     public synchronized void lend(long bytes) {
-        memory.limitTo(Math.max(leastBytes, capacityBytes - bytes));
+        lentBytes = bytes;
+        shrink();
+    }
+
+    /** Does without the memory that so many replicas take beyond a node's usual ones, for which no budget has room. */
+    public synchronized void makeRoomFor(int replicas) {
+        replicasBytes = BYTES_OF_A_REPLICA * Math.max(0, replicas - USUAL_REPLICAS);
+        shrink();
+    }
+
+    private void shrink() {
+        memory.limitTo(Math.max(leastBytes, Math.max(0, capacityBytes - lentBytes) - replicasBytes));
         Stream.of(unread, readOnce, readAgain)
                 .flatMap(SequencedSet::stream)
                 .filter(frame -> !memory.isUsable(frame.slot))

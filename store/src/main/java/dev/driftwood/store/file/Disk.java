@@ -51,6 +51,10 @@ final class Disk {
         return calls.getOr(Long.MIN_VALUE, space::spareBytes);
     }
 
+    long usedBytes() {
+        return calls.getOr(0L, () -> capacityBytes - space.spareBytes());
+    }
+
     /** How far it is below ample room, once its uploads under way and its cached copies have gone. A disk that fails lacks nothing. */
     long lackingBytes() {
         return calls.getOr(0L, () -> {

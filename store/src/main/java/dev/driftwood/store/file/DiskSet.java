@@ -101,6 +101,11 @@ public final class DiskSet {
         return inService.stream().anyMatch(disk -> disk.hasMargins(1));
     }
 
+    /** What the disks in service hold, with their reserves and any other program's files. */
+    public long usedBytes() {
+        return inService.stream().mapToLong(Disk::usedBytes).sum();
+    }
+
     /** What a read of any one file can expect. */
     public DiskLoad load() {
         List<Disk> disks = inService;

@@ -1,14 +1,15 @@
 package dev.driftwood.store.upkeep;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Holds all its callers together to a number of bytes a second. Idle time earns no burst. */
 final class ByteRateLimiter {
-    private final double nanosPerByte;
+    private final LongSupplier bytesPerSecond;
     private long freeAt = System.nanoTime();
 
-    ByteRateLimiter(long bytesPerSecond) {
-        this.nanosPerByte = (double) Duration.ofSeconds(1).toNanos() / bytesPerSecond;
+    ByteRateLimiter(LongSupplier bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     void take(long bytes) throws InterruptedException {
@@ -18,7 +19,7 @@ final class ByteRateLimiter {
     /** Returns how long the caller must wait for its turn. */
     synchronized Duration reserve(long bytes, long now) {
         long wait = Math.max(0, freeAt - now);
-        freeAt = now + wait + (long) (bytes * nanosPerByte);
+        freeAt = now + wait + (long) (bytes * 1e9 / bytesPerSecond.getAsLong());
         return Duration.ofNanos(wait);
     }
 }

@@ -46,7 +46,7 @@ final class FileRebuilder {
         this.shards = node.shards();
         this.shelf = node.shelf();
         this.puller = puller;
-        this.throttle = new ByteRateLimiter(node.settings().repairBytesPerSecond());
+        this.throttle = new ByteRateLimiter(node.settings()::repairBytesPerSecond);
         this.files = StoreCounter.REPAIRED_FILES.in(meters);
         this.bytes = StoreCounter.REPAIRED_BYTES.in(meters);
     }

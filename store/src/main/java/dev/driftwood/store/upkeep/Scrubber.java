@@ -30,7 +30,7 @@ final class Scrubber implements PeriodicTask.Round {
     Scrubber(StoreMaintenance.Node node, LostFileListener losses, MeterRegistry meters) {
         this.node = node;
         this.losses = losses;
-        this.throttle = new ByteRateLimiter(node.settings().scrubBytesPerSecond());
+        this.throttle = new ByteRateLimiter(node::scrubRate);
         this.bytes = StoreCounter.SCRUBBED.in(meters);
     }
 

@@ -67,7 +67,11 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
             ShardClient shards,
             BlobStore shelf,
             DeletionFence custody,
-            BooleanSupplier isStarved) {}
+            BooleanSupplier isStarved) {
+        long scrubRate() {
+            return settings.scrubRateFor(shelf.disks().usedBytes());
+        }
+    }
 
     private record Crew(ReplicaFileRepair restock, PeriodicTask restocking, PeriodicTask clock, AtomicLong seenIndex) {
         void wakeIfNeeded(long appliedIndex, boolean roomMatters) {

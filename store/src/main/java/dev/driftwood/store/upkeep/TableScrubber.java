@@ -30,7 +30,7 @@ final class TableScrubber implements PeriodicTask.Round {
     TableScrubber(StoreMaintenance.Node node, InstantSource clock, MeterRegistry meters) {
         this.node = node;
         this.clock = clock;
-        this.rate = new ByteRateLimiter(node.settings().scrubBytesPerSecond());
+        this.rate = new ByteRateLimiter(node::scrubRate);
         this.bytes = StoreCounter.SCRUBBED.in(meters);
     }
 

@@ -91,6 +91,18 @@ class BufferPoolTest {
     }
 
     @Test
+    void aNodeWithManyReplicasCachesLess() throws IOException {
+        read(store(CACHE));
+
+        pool.makeRoomFor(20);
+        assertThat(bytesInMemory()).isEqualTo(CACHE);
+
+        pool.makeRoomFor(200);
+        pool.lend(0);
+        assertThat(bytesInMemory()).isLessThan(CACHE);
+    }
+
+    @Test
     void aFileThatWasCutShortDoesNotShowWhatItsSlotHeldBefore() throws IOException {
         StoredFile file = store(Frame.BYTES);
         read(file);

@@ -76,7 +76,7 @@ abstract class ListingScenario {
                 hour,
                 0,
                 MIB,
-                MIB,
+                Optional.of((long) MIB),
                 hour);
         store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), shards, meters);
         store.resolveRoundsAt(homes);

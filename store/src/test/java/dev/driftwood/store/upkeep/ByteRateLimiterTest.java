@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class ByteRateLimiterTest {
     @Test
     void callersQueueAtTheRateAndIdleTimeEarnsNoBurst() {
-        ByteRateLimiter throttle = new ByteRateLimiter(1000);
+        ByteRateLimiter throttle = new ByteRateLimiter(() -> 1000);
         long afterAnIdleHour = System.nanoTime() + Duration.ofHours(1).toNanos();
 
         assertThat(throttle.reserve(500, afterAnIdleHour)).isZero();

@@ -12,8 +12,10 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
@@ -38,6 +40,7 @@ public final class IdleWakeUpPatch {
     private static final Field LAST_CALL = field(inner("FollowerState"), "lastRpcTime");
     private static final Field LAST_ANSWER = field(inner("FollowerInfoImpl"), "lastRpcResponseTime");
     private static final Field PAUSE_MONITOR = field(inner("RaftServerProxy"), "pauseMonitor");
+    private static final Field GROUP_MAKER = field(inner("RaftServerProxy"), "implExecutor");
     private static final Field UPDATER_SIGNAL = field(inner("StateMachineUpdater"), "awaitForSignal");
     private static final Field EXECUTOR = field(SERVER, "serverExecutor");
     private static final Field APPENDER_SIGNAL = field(LogAppenderBase.class, "eventAwaitForSignal");
@@ -52,6 +55,11 @@ public final class IdleWakeUpPatch {
      */
     public static void stopPauseMonitor(RaftServer server) {
         ((JvmPauseMonitor) read(PAUSE_MONITOR, server)).stop();
+    }
+
+    /** Each server keeps a thread for adding groups, and ours have only the one that they began with. */
+    public static void stopAddingGroups(RaftServer server) {
+        ((ExecutorService) ((Supplier<?>) read(GROUP_MAKER, server)).get()).shutdown();
     }
 
     /** Puts the thread that applies entries under a scheduler. */
