@@ -26,7 +26,7 @@ public record BucketLifecycles(Catalog catalog, ShardClient shards, InstantSourc
     boolean set(String bucket, Optional<LifecycleRules> rules, Deadline deadline) {
         Optional<ByteString> value =
                 rules.map(given -> withCountdowns(bucket, given, deadline).toByteString());
-        return new BucketSettings(catalog).setAndFence(bucket, SETTING, _ -> value, shards, _ -> {}, deadline);
+        return new BucketSettings(catalog).setAndFence(bucket, SETTING, _ -> value, shards, (_, _) -> {}, deadline);
     }
 
     /** A date that the bucket has already keeps its countdown, so that a repeat stores the same bytes. */

@@ -13,7 +13,7 @@ import dev.driftwood.store.wire.ShardsLeft;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -84,7 +84,7 @@ public record BucketSettings(Catalog catalog) {
             String name,
             UnaryOperator<Optional<ByteString>> change,
             ShardClient shards,
-            Consumer<HashRange> behindIt,
+            BiConsumer<HashRange, Deadline> behindIt,
             Deadline deadline) {
         Optional<CatalogSection.Entry<BucketRecord>> entry = catalog.change(
                 deadline,
@@ -108,7 +108,7 @@ public record BucketSettings(Catalog catalog) {
     private void fence(
             CatalogSection.Entry<BucketRecord> entry,
             ShardClient shards,
-            Consumer<HashRange> behindIt,
+            BiConsumer<HashRange, Deadline> behindIt,
             Deadline deadline) {
         List<HashRange> missed = shards.tryToFence(
                 unfencedIn(entry).orElseGet(shards::ranges),

@@ -65,7 +65,12 @@ public final class BucketVersioning {
     private boolean change(String bucket, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
         return new BucketSettings(catalog)
                 .setAndFence(
-                        bucket, SETTING, change, shards, range -> awaitStagedRows(bucket, range, deadline), deadline);
+                        bucket,
+                        SETTING,
+                        change,
+                        shards,
+                        (range, until) -> awaitStagedRows(bucket, range, until),
+                        deadline);
     }
 
     /** A fence stops no row that is staged already, and such a row is applied as the old setting had it. */
@@ -141,12 +146,13 @@ public final class BucketVersioning {
         while (after.isPresent() && page.size() < wanted) {
             Listing listing = store.list(
                     new Listing.Request(
-                            keys.bucket(),
-                            keys.prefix(),
-                            keys.delimiter(),
-                            after.get(),
-                            wanted - page.size(),
-                            keys.withHistory()),
+                                    keys.bucket(),
+                                    keys.prefix(),
+                                    keys.delimiter(),
+                                    after.get(),
+                                    wanted - page.size(),
+                                    keys.withHistory())
+                            .ofCall(keys.call()),
                     deadline);
             Stream.concat(
                             listing.objects().stream().map(BucketVersioning::entryOf),

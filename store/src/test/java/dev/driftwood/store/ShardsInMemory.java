@@ -53,6 +53,7 @@ public final class ShardsInMemory implements Groups {
 
     public final AtomicInteger calls = new AtomicInteger();
     public final Set<GroupId> down = ConcurrentHashMap.newKeySet();
+    public final Set<GroupId> reached = ConcurrentHashMap.newKeySet();
     public volatile Interceptor interceptor = (_, _, _) -> {};
 
     private final Map<MachineId, ReplicatedMachine> machines = new ConcurrentHashMap<>();
@@ -152,6 +153,7 @@ public final class ShardsInMemory implements Groups {
         if (down.contains(find(to).id)) {
             throw new NotApplied("it is down");
         }
+        reached.add(find(to).id);
         return find(to);
     }
 

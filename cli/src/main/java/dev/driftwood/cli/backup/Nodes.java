@@ -92,10 +92,11 @@ final class Nodes {
 
     private Stream<Version> pages(String bucket, String query, Page start) {
         UnaryOperator<Page> next = last -> {
-            Response page = send(node -> node.send(
-                    "GET",
-                    "/v1/backup/versions" + NodeClient.path(bucket) + "?" + query + "&after="
-                            + NodeClient.escape(last.after()) + "&before=" + last.before()));
+            Response page = send(node -> node.withTimeout(PATIENCE)
+                    .send(
+                            "GET",
+                            "/v1/backup/versions" + NodeClient.path(bucket) + "?" + query + "&after="
+                                    + NodeClient.escape(last.after()) + "&before=" + last.before()));
             return hasError(page, "no_such_bucket")
                     ? new Page(List.of(), false, "", 0)
                     : Json.parse(Replies.require(page).text(), Page.class);

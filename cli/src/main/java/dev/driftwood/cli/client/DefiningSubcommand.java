@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import dev.driftwood.tooling.Json;
 import java.math.BigDecimal;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import picocli.CommandLine.Parameters;
 
 /** A subcommand that makes a trigger or a job. */
 abstract class DefiningSubcommand extends NamedSubcommand {
+    /** Each step of a start waits for the shards that are down just then. */
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
     static final String ARGUMENTS =
             "A JSON object. In its strings, {object}, {key}, {version} and {event} are filled in.";
 
@@ -62,6 +66,10 @@ abstract class DefiningSubcommand extends NamedSubcommand {
         fields.put("as_written", asWritten.isSet);
         // They go as they were typed, so that no number is rounded. The cluster checks them.
         fields.put("arguments", new RawValue(arguments));
-        return connection.ask("PUT", path(), BodyPublishers.ofString(Json.compact(fields)));
+        return Replies.require(connection
+                        .client()
+                        .withTimeout(PATIENCE)
+                        .send("PUT", path(), BodyPublishers.ofString(Json.compact(fields))))
+                .json();
     }
 }

@@ -66,7 +66,7 @@ public final class JobCommand {
                     .filter(Console::isTerminal)
                     .isPresent();
             JsonNode job = connection.ask("GET", path());
-            for (; !job.path("state").asText().equals("done"); job = askAgain()) {
+            for (; !job.path("state").asText().equals("done"); job = askAgain(job)) {
                 String line = bar.describe(job, Duration.ofNanos(System.nanoTime()));
                 System.err.print(isTerminal ? line + "\033[K\r" : line + "\n");
             }
@@ -81,10 +81,12 @@ public final class JobCommand {
             }
         }
 
-        private JsonNode askAgain() {
+        private JsonNode askAgain(JsonNode last) {
+            // It is done only once one reply has heard from every shard.
+            String target = path() + (last.path("unreachable_shards").asInt() > 0 ? "?wait=40" : "");
             for (Deadline deadline = Deadline.after(PATIENCE); deadline.pause(INTERVAL); ) {
                 try {
-                    Response reply = connection.awaitClient(deadline).send("GET", path());
+                    Response reply = connection.awaitClient(deadline).send("GET", target);
                     if (reply.status() != 429 && reply.status() < 500) {
                         return Replies.require(reply).json();
                     }

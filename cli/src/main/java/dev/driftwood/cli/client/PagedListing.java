@@ -25,10 +25,16 @@ final class PagedListing {
     @Option(names = "--limit", paramLabel = "N", description = "How many to list. Default: ${DEFAULT-VALUE}.")
     int limit = 100;
 
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "How long to wait for each shard, up to 40. Default: ${DEFAULT-VALUE}.")
+    int seconds = 4;
+
     /** The last page's reply, with the entries of all pages under {@code field}. The target ends in {@code ?} or {@code &}. */
     JsonNode fetch(Connection connection, String target, String field) {
         ArrayNode entries = JsonNodeFactory.instance.arrayNode();
-        String first = target + "since=" + NodeClient.escape(start());
+        String first = target + "wait=" + seconds + "&since=" + NodeClient.escape(start());
         ObjectNode page = JsonNodeFactory.instance.objectNode();
         int unreachable = 0;
         do {

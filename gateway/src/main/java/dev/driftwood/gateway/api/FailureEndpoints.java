@@ -54,7 +54,7 @@ public record FailureEndpoints(
     record Changed(int changed, int unconfirmed, @Nullable String next, int unreachableShards) {}
 
     public List<Endpoint> endpoints() {
-        AcceptedInputs page = AcceptedInputs.NONE.withParameters("since", "limit", "from");
+        AcceptedInputs page = AcceptedInputs.NONE.withParameters("since", "limit", "from", "wait");
         return Stream.of(
                         Endpoint.of("list_invocations", "GET", "/v1/invocations", surveys.inTurn(this::listInvocations))
                                 .accepting(page.withParameters("state", "function")),
@@ -81,7 +81,7 @@ public record FailureEndpoints(
         if (!call.request().target().parameter("state").equals(Optional.of("failed"))) {
             throw ErrorCode.INVALID_ARGUMENT.because("Only failed invocations can be listed. Add state=failed.");
         }
-        FailureSearch.Page page = failed.find(queryOf(call));
+        FailureSearch.Page page = failed.find(queryOf(call), ShardSurveys.patienceOf(call));
         List<InvocationBody> records = new ArrayList<>();
         Optional<SendPosition> next = page.next();
         long bytes = 0;
@@ -118,7 +118,7 @@ public record FailureEndpoints(
     }
 
     private Response listNotices(Endpoint.Call call) throws RequestFailure {
-        FailureSearch.Page page = notices.failing().find(queryOf(call));
+        FailureSearch.Page page = notices.failing().find(queryOf(call), ShardSurveys.patienceOf(call));
         List<FailingNotice> found = noticesIn(page).stream()
                 .map(notice -> new FailingNotice(
                         idFor(call, notice.getInvocation()),
@@ -136,7 +136,7 @@ public record FailureEndpoints(
     }
 
     private Response change(Endpoint.Call call, ToIntFunction<List<Notice>> change) throws RequestFailure {
-        FailureSearch.Page page = notices.failing().find(queryOf(call));
+        FailureSearch.Page page = notices.failing().find(queryOf(call), ShardSurveys.patienceOf(call));
         int changed = change.applyAsInt(noticesIn(page));
         return Json.response(
                 200,

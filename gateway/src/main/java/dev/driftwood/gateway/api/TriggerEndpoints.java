@@ -63,6 +63,7 @@ public final class TriggerEndpoints {
         String one = access.path() + "/{name}";
         String noun = kind.noun();
         AcceptedInputs body = AcceptedInputs.NONE.withBody();
+        AcceptedInputs wait = AcceptedInputs.NONE.withParameters("wait");
         Stream<Endpoint> ofJobs = Stream.of(
                 Endpoint.of("pause_job", "POST", one + "/pause", call -> redefine(call, job -> job.setIsPaused(true))),
                 Endpoint.of(
@@ -70,9 +71,11 @@ public final class TriggerEndpoints {
                 Endpoint.of("change_job", "PATCH", one, this::change).accepting(body));
         Stream<Endpoint> ofBoth = Stream.of(
                 Endpoint.of("put_" + noun, "PUT", one, this::put).accepting(body),
-                Endpoint.of("find_" + noun, "GET", one, surveys.inTurn(this::find)),
+                Endpoint.of("find_" + noun, "GET", one, surveys.inTurn(this::find))
+                        .accepting(wait),
                 Endpoint.of("delete_" + noun, "DELETE", one, this::delete),
-                Endpoint.of("list_" + noun + "s", "GET", access.path(), surveys.inTurn(this::list)));
+                Endpoint.of("list_" + noun + "s", "GET", access.path(), surveys.inTurn(this::list))
+                        .accepting(wait));
         // A variable may hold slashes, so the longer paths come first.
         return Stream.of(
                         new TriggerFailureEndpoints(access, triggers.backlogs(), surveys).endpoints(),
@@ -186,16 +189,17 @@ public final class TriggerEndpoints {
     }
 
     private Response find(Endpoint.Call call) throws RequestFailure {
-        return Json.response(200, describe(List.of(access.visible(call))).getFirst());
+        return Json.response(200, describe(List.of(access.visible(call)), call).getFirst());
     }
 
-    private Response list(Endpoint.Call call) {
+    private Response list(Endpoint.Call call) throws RequestFailure {
         List<Trigger> visible = access.visibleTo(call.caller());
-        return Json.response(200, Map.of(kind.noun() + "s", visible.isEmpty() ? List.of() : describe(visible)));
+        return Json.response(200, Map.of(kind.noun() + "s", visible.isEmpty() ? List.of() : describe(visible, call)));
     }
 
-    private List<TriggerReplies.Description> describe(List<Trigger> chosen) {
-        Optional<Totals> totals = Optional.of(triggers.backlogs().totals());
+    private List<TriggerReplies.Description> describe(List<Trigger> chosen, Endpoint.Call call) throws RequestFailure {
+        Optional<Totals> totals = Optional.of(
+                triggers.backlogs().waiting(ShardSurveys.patienceOf(call)).totals());
         return chosen.stream()
                 .map(trigger -> TriggerReplies.describe(trigger, triggers.obstacleOf(trigger), totals, clock))
                 .toList();

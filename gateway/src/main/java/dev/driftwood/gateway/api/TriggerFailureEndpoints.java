@@ -25,7 +25,7 @@ record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, S
         AcceptedInputs object = AcceptedInputs.NONE.withParameters("object");
         return Stream.of(
                 Endpoint.of("list_" + failures, "GET", path, surveys.inTurn(this::list))
-                        .accepting(AcceptedInputs.NONE.withParameters("limit", "from")),
+                        .accepting(AcceptedInputs.NONE.withParameters("limit", "from", "wait")),
                 Endpoint.of("retry_" + failures, "POST", path + "/retry", surveys.inTurn(this::retry))
                         .accepting(AcceptedInputs.NONE.withParameters("object", "writes_lost")),
                 Endpoint.of(
@@ -39,7 +39,8 @@ record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, S
     private Response list(Endpoint.Call call) throws RequestFailure {
         int limit = Pages.limit(call);
         Optional<FailurePosition> from = Pages.from(call, FailurePosition.parser());
-        Partial<FailurePage<Event>> page = backlogs.failures(access.controlled(call), limit, from);
+        Partial<FailurePage<Event>> page =
+                backlogs.waiting(ShardSurveys.patienceOf(call)).failures(access.controlled(call), limit, from);
         List<Failure> failures = page.value().events().stream()
                 .map(event -> Failure.of(event, call.caller().invocationPrefix()))
                 .toList();

@@ -99,8 +99,8 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                 PAGE_VERSIONS - 1,
                 true);
         call.caller().requireReadVersions(keys.bucket() + "/" + (query.has("one_key") ? keys.after() : keys.prefix()));
-        Deadline deadline = Api.deadline();
-        BackupRequests.requireBucket(store, keys.bucket(), deadline);
+        BackupRequests.requireBucket(store, keys.bucket(), Api.deadline());
+        Deadline deadline = Api.deadlineOfASweep();
         long before = number(query, "before");
         List<ObjectVersion> listed = query.has("one_key")
                 ? store.versioning().before(ObjectName.of(keys.bucket(), keys.after()), before, PAGE_VERSIONS, deadline)
@@ -110,9 +110,10 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                         .stream()
                         .flatMap(entry -> entry.version().stream())
                         .toList();
+        Deadline ofLookUps = Api.deadlineOfASweep();
         var seen = new HashSet<Map.Entry<ObjectName, Long>>();
         List<VersionDescription> described = listed.stream()
-                .gather(Gatherers.mapConcurrent(LOOK_UPS_AT_ONCE, each -> withMetadata(each, deadline)))
+                .gather(Gatherers.mapConcurrent(LOOK_UPS_AT_ONCE, each -> withMetadata(each, ofLookUps)))
                 .flatMap(Optional::stream)
                 .filter(version ->
                         seen.add(Map.entry(version.name(), version.place().firstNumber())))

@@ -44,7 +44,7 @@ public record UndeleteEndpoints(ObjectStore store) {
         String prefix = query.parameter("prefix").orElse("");
         call.caller().requireReadVersions(call.variable() + "/" + prefix);
         DeletedObjects.Page page =
-                deletedIn(call).list(prefix, query.parameter("after").orElse(""), PAGE_KEYS, Api.deadline());
+                deletedIn(call).list(prefix, query.parameter("after").orElse(""), PAGE_KEYS, Api.deadlineOfASweep());
         List<Deleted> objects = page.objects().stream()
                 .map(each -> new Deleted(VersionDescription.of(each.version()), each.lastDeleted()))
                 .toList();

@@ -6,6 +6,7 @@ import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.store.peer.ShardSweep;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -27,6 +28,11 @@ public interface Api {
     /** For the next step of the request that this thread serves: see {@link RequestDeadline}. */
     static Deadline deadline() {
         return Deadline.after(RequestDeadline.timeLeft());
+    }
+
+    /** For a page of bulk work that needs every shard, since one that failed would have to ask them all again. */
+    static Deadline deadlineOfASweep() {
+        return Deadline.after(ShardSweep.TIME_TO_SIT_OUT_A_CRASH);
     }
 
     /** For the next part of a large transfer, with which the request's time starts again. */

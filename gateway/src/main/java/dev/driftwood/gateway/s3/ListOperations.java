@@ -24,15 +24,15 @@ final class ListOperations {
         this.storage = storage;
     }
 
-    Response version1(String bucket, RequestTarget query) throws RequestFailure {
+    Response version1(String bucket, RequestTarget query, String call) throws RequestFailure {
         String marker = query.parameter("marker").orElse("");
-        Page page = fetch("ListBucketResult", bucket, query, ContinuationToken.at(marker));
+        Page page = fetch("ListBucketResult", bucket, query, call, ContinuationToken.at(marker));
         page.document.repeat("Marker", page.encoding.apply(marker));
         page.listing.next().ifPresent(next -> page.document.add("NextMarker", page.encoding.apply(next)));
         return page.finish("Contents", XmlDocument::addOwner);
     }
 
-    Response version2(String bucket, RequestTarget query) throws RequestFailure {
+    Response version2(String bucket, RequestTarget query, String call) throws RequestFailure {
         if (!query.parameter("list-type").orElseThrow().equals("2")) {
             throw ErrorCode.INVALID_ARGUMENT.because("list-type must be 2.");
         }
@@ -41,7 +41,7 @@ final class ListOperations {
         Optional<String> token = query.parameter("continuation-token").filter(text -> !text.isEmpty());
         ContinuationToken from =
                 token.isPresent() ? ContinuationToken.parse(token.get()) : ContinuationToken.at(startAfter.orElse(""));
-        Page page = fetch("ListBucketResult", bucket, query, from);
+        Page page = fetch("ListBucketResult", bucket, query, call, from);
         page.document.add(
                 "KeyCount",
                 page.listing.objects().size() + page.listing.commonPrefixes().size());
@@ -54,7 +54,7 @@ final class ListOperations {
         return page.finish("Contents", withOwner ? XmlDocument::addOwner : UnaryOperator.identity());
     }
 
-    Response objectVersions(String bucket, RequestTarget query, Caller caller) throws RequestFailure {
+    Response objectVersions(String bucket, RequestTarget query, String call, Caller caller) throws RequestFailure {
         Deadline deadline = Api.deadline();
         storage.requireBucket(bucket, deadline);
         BucketVersioning versioning = storage.store().versioning();
@@ -66,7 +66,7 @@ final class ListOperations {
         if (keys.withHistory()) {
             caller.requireReadVersions(bucket + "/" + keys.prefix());
         }
-        return new VersionListing(versioning, keys, query).page(deadline);
+        return new VersionListing(versioning, keys.ofCall(call), query).page(deadline);
     }
 
     /** A page size or position from the query, cut to {@code most}. */
@@ -97,9 +97,11 @@ final class ListOperations {
         return encodingType.isPresent() ? PercentEncoding::encodePath : text -> text;
     }
 
-    private Page fetch(String root, String bucket, RequestTarget query, ContinuationToken from) throws RequestFailure {
-        Listing.Request request =
-                requestIn(bucket, query, from.lastKey(), false).inWalk(from.walk());
+    private Page fetch(String root, String bucket, RequestTarget query, String call, ContinuationToken from)
+            throws RequestFailure {
+        Listing.Request request = requestIn(bucket, query, from.lastKey(), false)
+                .inWalk(from.walk())
+                .ofCall(from.walk() == Listing.NO_WALK ? call : "");
         UnaryOperator<String> encoding = encodingOfKeys(query);
         Deadline deadline = Api.deadline();
         storage.requireBucket(bucket, deadline);

@@ -213,9 +213,9 @@ public final class S3Api implements Api {
             case GET_BUCKET_POLICY -> policies.get(bucket);
             case DELETE_BUCKET_POLICY -> policies.delete(bucket);
             case POST_OBJECT -> forms.upload(bucket, request);
-            case LIST_OBJECTS -> listings.version1(bucket, request.target());
-            case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
-            case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target(), caller);
+            case LIST_OBJECTS -> listings.version1(bucket, request.target(), callOf(request));
+            case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target(), callOf(request));
+            case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target(), callOf(request), caller);
             case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
             case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request, caller);
             case GET_OBJECT_TAGGING -> TagOperations.get(open(resource, request, caller));
@@ -256,5 +256,9 @@ public final class S3Api implements Api {
                 .add("RequestId", exchange.id())
                 .toBytes();
         return worded.toResponse(XmlDocument.CONTENT_TYPE, body);
+    }
+
+    private static String callOf(Request request) {
+        return request.header(CopyOperations.CALL_HEADER).orElse("");
     }
 }

@@ -335,6 +335,8 @@ paths:
     get:
       operationId: list_triggers
       summary: The triggers that the caller may see, with their backlogs
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
       responses:
         "200":
           description: The triggers, by name
@@ -369,6 +371,8 @@ paths:
     get:
       operationId: find_trigger
       summary: A trigger and its backlog
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
       responses:
         "200":
           description: The trigger
@@ -390,6 +394,7 @@ paths:
       operationId: list_trigger_failures
       summary: The versions whose invocation failed, the most recently written first
       parameters:
+        - {$ref: "#/components/parameters/Wait"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
       responses:
@@ -421,6 +426,8 @@ paths:
     get:
       operationId: list_jobs
       summary: The jobs that the caller may see, with their counts
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
       responses:
         "200":
           description: The jobs, by name
@@ -451,6 +458,8 @@ paths:
     get:
       operationId: find_job
       summary: A job and how far it is
+      parameters:
+        - {$ref: "#/components/parameters/Wait"}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -499,6 +508,7 @@ paths:
       operationId: list_job_failures
       summary: The versions whose invocation failed, the most recently written first
       parameters:
+        - {$ref: "#/components/parameters/Wait"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
       responses:
@@ -531,6 +541,7 @@ paths:
       - {$ref: "#/components/parameters/Since"}
       - {$ref: "#/components/parameters/Limit"}
       - {$ref: "#/components/parameters/From"}
+      - {$ref: "#/components/parameters/Wait"}
     get:
       operationId: list_invocations
       summary: The caller's failed invocations, or for the owner everybody's, the newest first
@@ -554,6 +565,7 @@ paths:
       - {$ref: "#/components/parameters/Since"}
       - {$ref: "#/components/parameters/Limit"}
       - {$ref: "#/components/parameters/From"}
+      - {$ref: "#/components/parameters/Wait"}
     get:
       operationId: list_notices
       summary: The notices whose last post failed, the newest first
@@ -580,6 +592,7 @@ paths:
       - {$ref: "#/components/parameters/Since"}
       - {$ref: "#/components/parameters/Limit"}
       - {$ref: "#/components/parameters/From"}
+      - {$ref: "#/components/parameters/Wait"}
     post:
       operationId: retry_notices
       summary: Post a page of them now, and for another day
@@ -1141,6 +1154,7 @@ components:
     Since: {name: since, in: query, description: Only invocations that were sent from then on, schema: {type: string, format: date-time}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     From: {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
+    Wait: {name: wait, in: query, description: Seconds to wait for each shard, schema: {type: integer, minimum: 1, maximum: 40, default: 4}}
     UseDamaged: {name: use_damaged, in: query, description: "Groups that take their newest copy though it is damaged, with commas between them", schema: {type: string}}
     UseSound: {name: use_sound, in: query, description: "Groups that take an older copy if the newest is damaged, with commas between them", schema: {type: string}}
     FunctionName:

@@ -79,7 +79,8 @@ class ListOperationsTest {
             exchange.send(new UploadListings(storage, staging).uploads("box", query, Caller.NOBODY));
         } else {
             var listings = new ListOperations(storage);
-            exchange.send(query.has("list-type") ? listings.version2("box", query) : listings.version1("box", query));
+            exchange.send(
+                    query.has("list-type") ? listings.version2("box", query, "") : listings.version1("box", query, ""));
         }
     }
 

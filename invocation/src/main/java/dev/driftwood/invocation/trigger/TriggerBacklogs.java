@@ -31,6 +31,11 @@ public final class TriggerBacklogs {
         this.maps = maps;
     }
 
+    /** The same, but it waits this long for each shard. */
+    public TriggerBacklogs waiting(Duration patience) {
+        return new TriggerBacklogs(outboxes.waiting(patience), maps);
+    }
+
     /** The backlogs of the shards that answered, added up. */
     public record Totals(Map<Long, Backlog> byId, int shards, int unreachableShards) {
         public Backlog of(Trigger trigger) {

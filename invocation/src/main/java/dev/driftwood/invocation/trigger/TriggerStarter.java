@@ -8,6 +8,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.outbox.Outboxes.Survey;
 import dev.driftwood.store.outbox.Walks;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
 public final class TriggerStarter {
     private final TriggerCatalog catalog;
     private final Outboxes outboxes;
+    private final Outboxes patient;
     private final MapCache maps;
     private final Consumer<String> applyCommitted;
 
@@ -29,6 +31,7 @@ public final class TriggerStarter {
     TriggerStarter(TriggerCatalog catalog, Outboxes outboxes, MapCache maps, Consumer<String> applyCommitted) {
         this.catalog = catalog;
         this.outboxes = outboxes;
+        this.patient = outboxes.waiting(ShardSweep.TIME_TO_SIT_OUT_A_CRASH);
         this.maps = maps;
         this.applyCommitted = applyCommitted;
     }
@@ -55,6 +58,7 @@ public final class TriggerStarter {
     private void beginWalk(Trigger trigger) {
         try {
             if (!applyEverywhere(
+                    patient,
                     OutboxCommand.newBuilder().setWalk(trigger.subscription().getWalk()))) {
                 throw new StoreException.Unavailable("some shards have yet to hear of it", null);
             }
@@ -67,12 +71,12 @@ public final class TriggerStarter {
     /** @param names only its prefix and its suffixes count */
     public PutResult startJob(String name, EventFilter names, TriggerDefinition definition, Predicate<Trigger> isOwn) {
         applyCommitted.accept(names.getPrefix());
-        Survey<Long> generations = outboxes.survey(
-                maps.current(), OutboxQuery.getDefaultInstance(), (_, report) -> report.getGeneration());
+        Survey<Long> generations =
+                patient.survey(maps.current(), OutboxQuery.getDefaultInstance(), (_, report) -> report.getGeneration());
         long next = generations.answers().stream().reduce(0L, Math::max) + 1;
         if (generations.unreachableShards() > 0
-                || !applyEverywhere(OutboxCommand.newBuilder().setRaiseGeneration(next))) {
-            throw new StoreException.Unavailable("a job can start only while every shard answers", null);
+                || !applyEverywhere(patient, OutboxCommand.newBuilder().setRaiseGeneration(next))) {
+            throw new StoreException.Unavailable("a job can start only once every shard has answered", null);
         }
         EventFilter filter =
                 names.toBuilder().setSkipsWrites(true).clearTakesDeletes().build();
@@ -81,17 +85,18 @@ public final class TriggerStarter {
         if (result instanceof PutResult.Saved(Trigger job)) {
             // This only tells the leaders sooner than their copies of the catalog would.
             var _ = applyEverywhere(
+                    outboxes,
                     OutboxCommand.newBuilder().setWalk(job.subscription().getWalk()));
         }
         return result;
     }
 
-    private boolean applyEverywhere(OutboxCommand.Builder command) {
+    private boolean applyEverywhere(Outboxes through, OutboxCommand.Builder command) {
         OutboxCommand shared = command.build();
-        Survey<Integer> applied = outboxes.survey(
+        Survey<Integer> applied = through.survey(
                 maps.current(),
                 OutboxQuery.getDefaultInstance(),
-                (hashes, _) -> outboxes.applyThroughout(hashes, shared.toBuilder()));
+                (hashes, _) -> through.applyThroughout(hashes, shared.toBuilder()));
         return applied.unreachableShards() == 0;
     }
 }

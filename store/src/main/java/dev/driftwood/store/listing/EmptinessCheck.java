@@ -1,14 +1,11 @@
 package dev.driftwood.store.listing;
 
-import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.HashRange;
-import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Looks for any object of a bucket. Each shard answers for itself, so one that is down takes nothing from what the others have shown. */
@@ -37,19 +34,13 @@ public record EmptinessCheck(Listings.Node node) {
                 .setWithHistory(true)
                 .build();
         var found = new AtomicBoolean();
-        Queue<HashRange> unchecked = new ConcurrentLinkedQueue<>();
-        Concurrently.forEach(shards, ShardScanner.SHARDS_AT_ONCE, shard -> {
-            try {
-                if (!found.get()
-                        && ScatterScan.run(scanner, List.of(shard), any, deadline)
-                                        .getEntriesCount()
-                                > 0) {
-                    found.set(true);
-                }
-            } catch (StoreException.Unavailable _) {
-                unchecked.add(shard);
+        List<HashRange> unchecked = ShardSweep.asFarAsPossible(shards, () -> deadline, (hashes, until) -> {
+            if (!found.get()
+                    && ScatterScan.run(scanner, List.of(hashes), any, until).getEntriesCount() > 0) {
+                found.set(true);
             }
+            return hashes.last();
         });
-        return new Result(found.get(), List.copyOf(unchecked));
+        return new Result(found.get(), unchecked);
     }
 }

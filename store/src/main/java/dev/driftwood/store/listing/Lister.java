@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * of them each time, which keeps the waste small if it stops early. Thread-safe.
  */
 final class Lister {
-    private static final long USUAL_BYTES = 1 << 20;
+    static final long USUAL_BYTES = 1 << 20;
     private static final long MOST_BYTES = 8 << 20;
 
     /** A reply, its entries once they are parsed, and the page that is made of them. */
@@ -135,11 +135,12 @@ final class Lister {
             }
             Scan several = page.toBuilder().setLimit(pages * page.getLimit()).build();
             try {
-                // A later page may need a shard that is down, and that this one can do without.
+                // With an index, a later page may need a shard that is down, and that this one can do without.
+                int tries = indexFor.apply(page.getPrefix()).isPresent() ? 3 : 1;
                 Scanned scanned = scan(
                         limitedTo(bytes, scanner),
                         several,
-                        deadline.atMost(deadline.remaining().dividedBy(3)));
+                        deadline.atMost(deadline.remaining().dividedBy(tries)));
                 return Optional.of(prefetched.windowOf(scanned, pages, lease.get()));
             } catch (RuntimeException failure) {
                 lease.get().close();

@@ -6,6 +6,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.DeletedKeys;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
@@ -74,7 +75,7 @@ public final class ListingWatch implements PageSource {
             return true;
         }
         var isFound = new AtomicBoolean();
-        Concurrently.forEach(firstVisits.values(), ShardScanner.SHARDS_AT_ONCE, visit -> {
+        Concurrently.forEach(firstVisits.values(), ShardSweep.SHARDS_AT_ONCE, visit -> {
             DeletedKeys page = DeletedKeys.newBuilder().setNext(visit.moment()).build();
             while (page.hasNext() && !isFound.get()) {
                 page = node.shards().deletedSince(visit.hash(), page.getNext(), deadline);

@@ -19,6 +19,7 @@ import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.IndexRecord;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.time.Duration;
@@ -45,6 +46,7 @@ public final class Listings implements PageSource, AutoCloseable {
     private final BucketIndexes indexes;
     private final Lister lister;
     private final PrefetchedPages prefetched;
+    private final AwaitedPages awaited;
     private final IndexBuilder builder;
     private final IndexPruner pruner;
     private final MissingFolders missingFolders = new MissingFolders();
@@ -89,6 +91,7 @@ public final class Listings implements PageSource, AutoCloseable {
         builder = new IndexBuilder(indexes, node.shards(), node.settledScanner(), namesAtOnce, clock);
         pruner = new IndexPruner(indexes, node, clock);
         prefetched = new PrefetchedPages(clock);
+        awaited = new AwaitedPages(Math.toIntExact(memoryBytes / 2 / Lister.USUAL_BYTES), clock);
         lister = new Lister(node.scanner(), maps, indexes::readyFor, pruner::report, prefetched, memoryBytes);
         tasks = List.of(
                 task("listings", INTERVAL, this::tend),
@@ -109,7 +112,9 @@ public final class Listings implements PageSource, AutoCloseable {
     @Override
     public Listing list(Listing.Request request, Deadline deadline) {
         renewLeaseIfIndexed(request.bucket(), deadline);
-        return lister.list(request, deadline);
+        return indexes.readyFor(request.bucket() + "/" + request.prefix()).isPresent()
+                ? lister.list(request, deadline)
+                : awaited.list(request, until -> lister.list(request, until), deadline);
     }
 
     /** @param own the round that lists, once it has staged its rows */
@@ -140,7 +145,8 @@ public final class Listings implements PageSource, AutoCloseable {
 
     /** For whoever reads shards' own rows. Afterwards they have every write under the prefix that had been committed before. */
     public void applyCommitted(String prefix) {
-        ScatterScan.meetStagedRows(node.scanner(), maps.get().ranges(), prefix, patience());
+        ScatterScan.meetStagedRows(
+                node.scanner(), maps.get().ranges(), prefix, Deadline.after(clock, ShardSweep.TIME_TO_SIT_OUT_A_CRASH));
     }
 
     /** Says that a program has looked for this folder, whose key ends with a slash, and has not found it. It never blocks. */
@@ -159,6 +165,7 @@ public final class Listings implements PageSource, AutoCloseable {
 
     void tend() {
         prefetched.dropExpired();
+        awaited.dropExpired();
         missingFolders
                 .takeFrequent()
                 .forEach(missed -> indexes.coverFolders(missed.bucket(), missed.shape(), patience()));
@@ -197,5 +204,6 @@ public final class Listings implements PageSource, AutoCloseable {
     @Override
     public void close() {
         tasks.forEach(PeriodicTask::close);
+        awaited.close();
     }
 }

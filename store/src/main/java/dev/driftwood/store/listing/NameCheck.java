@@ -7,6 +7,7 @@ import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import java.util.Collection;
@@ -30,7 +31,7 @@ record NameCheck(ShardScanner scanner, Function<KeyHash, ShardId> shardOf) {
                 .map(name -> new Hashed(name, KeyHash.of(name.toByteArray())))
                 .collect(groupingBy(name -> shardOf.apply(name.hash())))
                 .values();
-        Concurrently.forEach(byShard, ShardScanner.SHARDS_AT_ONCE, ofOneShard -> {
+        Concurrently.forEach(byShard, ShardSweep.SHARDS_AT_ONCE, ofOneShard -> {
             List<Hashed> left = ofOneShard.stream()
                     .sorted(Comparator.comparingLong(name -> name.hash().value()))
                     .toList();

@@ -3,11 +3,11 @@ package dev.driftwood.store.listing;
 import static dev.driftwood.store.shard.ShardView.ORDER;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ public final class ScatterScan {
         shards.forEach(shard -> unfinished.add(new Cursor(shard, request.getAfterBytes())));
         int whole = request.getLimit() + 1;
         double mean = (double) request.getLimit() / Math.max(1, shards.size());
-        // There is a third round only for long names, or for a shard that this node's map does not know of.
+        // There is a third round only for long names.
         for (int share = (int) (mean + SPARE_DEVIATIONS * Math.sqrt(mean)) + SPARE_ENTRIES;
                 !unfinished.isEmpty();
                 share = whole) {
@@ -87,21 +87,23 @@ public final class ScatterScan {
                 .setBefore(isFull() ? least.lastKey() : ByteString.EMPTY)
                 .setLimit(limit)
                 .build();
-        List<Cursor> cursors = List.copyOf(unfinished);
+        var afters = new TreeMap<Long, ByteString>();
+        unfinished.forEach(cursor -> afters.put(cursor.range().first(), cursor.after()));
+        List<HashRange> shards = unfinished.stream().map(Cursor::range).toList();
         unfinished.clear();
-        Concurrently.forEach(
-                cursors,
-                ShardScanner.SHARDS_AT_ONCE,
-                cursor -> merge(
-                        cursor,
-                        scanner.scan(
-                                new KeyHash(cursor.range().first()),
-                                scan.toBuilder().setAfterBytes(cursor.after()).build(),
-                                deadline)));
+        ShardSweep.wholly(shards, () -> deadline, (hashes, until) -> {
+            ByteString after = afters.floorEntry(hashes.first()).getValue();
+            Scanned reply = scanner.scan(
+                    new KeyHash(hashes.first()),
+                    scan.toBuilder().setAfterBytes(after).build(),
+                    until);
+            merge(new HashRange(hashes.first(), Math.min(hashes.last(), reply.getLastHash())), reply);
+            return reply.getLastHash();
+        });
         unfinished.removeIf(cursor -> isFull() && ORDER.compare(cursor.after(), least.lastKey()) >= 0);
     }
 
-    private synchronized void merge(Cursor asked, Scanned reply) {
+    private synchronized void merge(HashRange answered, Scanned reply) {
         for (Scanned.Entry entry : reply.getEntriesList()) {
             least.put(entry.getName(), entry);
             if (least.size() > request.getLimit() + 1) {
@@ -109,15 +111,8 @@ public final class ScatterScan {
             }
         }
         droppedDeleteMillis = Math.max(droppedDeleteMillis, reply.getDroppedDeleteMillis());
-        long last = Math.min(asked.range().last(), reply.getLastHash());
         if (reply.getMore()) {
-            unfinished.add(new Cursor(
-                    new HashRange(asked.range().first(), last),
-                    reply.getEntriesList().getLast().getName()));
-        }
-        // The shard has split since this node's map was made.
-        if (last < asked.range().last()) {
-            unfinished.add(new Cursor(new HashRange(last + 1, asked.range().last()), asked.after()));
+            unfinished.add(new Cursor(answered, reply.getEntriesList().getLast().getName()));
         }
     }
 

@@ -7,7 +7,5 @@ import dev.driftwood.store.wire.Scanned;
 
 /** A linearizable scan of the shard that has the hash. */
 public interface ShardScanner {
-    int SHARDS_AT_ONCE = 32;
-
     Scanned scan(KeyHash hash, Scan scan, Deadline deadline);
 }

@@ -26,15 +26,23 @@ public record Listing(List<ObjectVersion> objects, List<String> commonPrefixes, 
      * @param withHistory whether to list every key that has any version or delete marker, with the newest of them
      * @param walk for a page that continues a listing, a random number that all such pages of that listing share. The page may then have
      *     been read together with an earlier one of them
+     * @param call what a client sends again with each resend of this request and with no other, or empty
      */
     public record Request(
-            String bucket, String prefix, String delimiter, String after, int limit, boolean withHistory, long walk) {
+            String bucket,
+            String prefix,
+            String delimiter,
+            String after,
+            int limit,
+            boolean withHistory,
+            long walk,
+            String call) {
         public Request(String bucket, String prefix, String delimiter, String after, int limit) {
             this(bucket, prefix, delimiter, after, limit, false);
         }
 
         public Request(String bucket, String prefix, String delimiter, String after, int limit, boolean withHistory) {
-            this(bucket, prefix, delimiter, after, limit, withHistory, NO_WALK);
+            this(bucket, prefix, delimiter, after, limit, withHistory, NO_WALK, "");
         }
 
         public Request {
@@ -42,7 +50,11 @@ public record Listing(List<ObjectVersion> objects, List<String> commonPrefixes, 
         }
 
         public Request inWalk(long number) {
-            return new Request(bucket, prefix, delimiter, after, limit, withHistory, number);
+            return new Request(bucket, prefix, delimiter, after, limit, withHistory, number, call);
+        }
+
+        public Request ofCall(String id) {
+            return new Request(bucket, prefix, delimiter, after, limit, withHistory, walk, id);
         }
     }
 }

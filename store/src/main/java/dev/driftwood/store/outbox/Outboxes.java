@@ -11,6 +11,7 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
@@ -21,24 +22,33 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
-import java.util.stream.Gatherers;
 
-/** Every shard's {@link Outbox}, from any node. */
-public record Outboxes(GroupCalls groups) {
+/**
+ * Every shard's {@link Outbox}, from any node.
+ *
+ * @param patience how long each call waits for its shard
+ */
+public record Outboxes(GroupCalls groups, Duration patience) {
     /** Long enough to sit out an election. */
-    private static final Duration PATIENCE = Duration.ofSeconds(4);
-
-    private static final int SHARDS_AT_ONCE = 32;
+    public static final Duration USUAL_PATIENCE = Duration.ofSeconds(4);
 
     /** The most that the answers to one survey take while they are in flight. */
-    public static final long SURVEY_BYTES = (long) SHARDS_AT_ONCE * FailurePage.MAX_BYTES_OF_A_SHARD;
+    public static final long SURVEY_BYTES = (long) ShardSweep.SHARDS_AT_ONCE * FailurePage.MAX_BYTES_OF_A_SHARD;
+
+    public Outboxes(GroupCalls groups) {
+        this(groups, USUAL_PATIENCE);
+    }
+
+    public Outboxes waiting(Duration other) {
+        return new Outboxes(groups, other);
+    }
 
     /** What the shards that answered came to, and how many did not. */
     public record Survey<T>(List<T> answers, int unreachableShards) {}
 
     /** What to do with one shard's report. It speaks for these {@code hashes}. */
     public interface Visitor<R, T> {
-        T visit(HashRange hashes, R report) throws NotApplied, OutcomeUnknown;
+        T visit(HashRange hashes, R report);
     }
 
     /** Proposes the command until it has nothing more to do, and returns how many events it changed. */
@@ -49,7 +59,7 @@ public record Outboxes(GroupCalls groups) {
         do {
             result = OutboxView.parse(
                     OutboxResult.parser(),
-                    groups.propose(shard, OutboxMachine.ID, rest.build().toByteString(), Deadline.after(PATIENCE)));
+                    groups.propose(shard, OutboxMachine.ID, rest.build().toByteString(), deadline()));
             events += result.getEvents();
             if (rest.hasRedrive() || rest.hasDiscard()) {
                 (rest.hasRedrive() ? rest.getRedriveBuilder() : rest.getDiscardBuilder())
@@ -63,16 +73,15 @@ public record Outboxes(GroupCalls groups) {
      * Applies it to the one shard that had these hashes, and to whatever has been split off that since. A shard's range only
      * shrinks, so the command has covered the range that the shard reports afterwards.
      */
-    public int applyThroughout(HashRange hashes, OutboxCommand.Builder command) throws NotApplied, OutcomeUnknown {
-        int events = 0;
-        for (var first = new KeyHash(hashes.first()); ; ) {
-            events += apply(first, command);
-            long last = ask(first, question(OutboxQuery.getDefaultInstance())).getLastHash();
-            if (last >= hashes.last()) {
-                return events;
-            }
-            first = new KeyHash(last + 1);
-        }
+    public int applyThroughout(HashRange hashes, OutboxCommand.Builder command) {
+        var events = new AtomicInteger();
+        ShardSweep.wholly(List.of(hashes), this::deadline, (rest, _) -> {
+            var first = new KeyHash(rest.first());
+            events.addAndGet(apply(first, command));
+            return ask(first, question(OutboxQuery.getDefaultInstance()), deadline())
+                    .getLastHash();
+        });
+        return events.get();
     }
 
     /** @param lastHashOf the last key hash that a report speaks for */
@@ -86,36 +95,23 @@ public record Outboxes(GroupCalls groups) {
         return survey(map, question(query), visitor);
     }
 
-    /** Asks every shard. Each says where its keys end, so none is missed even if the map has not heard of a split. */
+    /** Asks every shard. One whose visitor throws {@code StoreException.Unavailable} may be asked again. */
     public <R, T> Survey<T> survey(ClusterMap map, Question<R> query, Visitor<R, T> visitor) {
         Queue<T> answers = new ConcurrentLinkedQueue<>();
-        var unreachable = new AtomicInteger();
-        map.shards().stream()
-                .map(shard -> map.rangeAround(new KeyHash(shard.firstHash())))
-                .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, range -> tryVisit(range, query, visitor, answers)))
-                .forEach(answered -> unreachable.addAndGet(answered ? 0 : 1));
-        return new Survey<>(List.copyOf(answers), unreachable.get());
+        List<HashRange> unreachable = ShardSweep.asFarAsPossible(map.ranges(), this::deadline, (hashes, deadline) -> {
+            R report = ask(new KeyHash(hashes.first()), query, deadline);
+            long last = Math.min(hashes.last(), query.lastHashOf().applyAsLong(report));
+            answers.add(visitor.visit(new HashRange(hashes.first(), last), report));
+            return last;
+        });
+        return new Survey<>(List.copyOf(answers), unreachable.size());
     }
 
-    private <R, T> boolean tryVisit(HashRange range, Question<R> query, Visitor<R, T> visitor, Queue<T> answers) {
-        try {
-            for (var first = new KeyHash(range.first()); ; ) {
-                R report = ask(first, query);
-                long last = query.lastHashOf().applyAsLong(report);
-                var hashes = new HashRange(first.value(), Math.min(last, range.last()));
-                answers.add(visitor.visit(hashes, report));
-                if (last >= range.last()) {
-                    return true;
-                }
-                first = new KeyHash(last + 1);
-            }
-        } catch (NotApplied | OutcomeUnknown _) {
-            return false;
-        }
+    private <R> R ask(KeyHash shard, Question<R> question, Deadline deadline) throws NotApplied {
+        return OutboxView.parse(question.report(), groups.query(shard, question.machine(), question.query(), deadline));
     }
 
-    private <R> R ask(KeyHash shard, Question<R> question) throws NotApplied {
-        return OutboxView.parse(
-                question.report(), groups.query(shard, question.machine(), question.query(), Deadline.after(PATIENCE)));
+    private Deadline deadline() {
+        return Deadline.after(patience);
     }
 }

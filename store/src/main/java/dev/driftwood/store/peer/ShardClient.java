@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.LastResult;
 import dev.driftwood.net.identity.NodeId;
@@ -55,17 +54,14 @@ import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Every shard's {@link ObjectMachine}, in its own terms. Queries are linearizable, and tried until their deadline. */
 public final class ShardClient {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-    private static final int FENCES_AT_ONCE = 32;
 
     private final Groups groups;
     private final MapCache maps;
@@ -130,7 +126,7 @@ public final class ShardClient {
 
     /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */
     public void fence(SegmentRevision least, Deadline deadline) {
-        if (!tryToFence(ranges(), least, _ -> {}, deadline).isEmpty()) {
+        if (!tryToFence(ranges(), least, (_, _) -> {}, deadline).isEmpty()) {
             throw new StoreException.Unavailable("some shards did not set a fence in time", null);
         }
     }
@@ -138,23 +134,18 @@ public final class ShardClient {
     /**
      * The same for some shards. Returns those that did not confirm it in time.
      *
-     * @param behindIt is given each range once that is fenced. The range counts as missed if that throws a {@code StoreException}
+     * @param behindIt is given each range once that is fenced. The range counts as missed if that is unavailable
      */
     public List<HashRange> tryToFence(
-            List<HashRange> shards, SegmentRevision least, Consumer<HashRange> behindIt, Deadline deadline) {
-        Queue<HashRange> missed = new ConcurrentLinkedQueue<>();
-        Concurrently.forEach(shards, FENCES_AT_ONCE, range -> {
-            try {
-                // Each shard says where its keys end, so none is missed by a map that has not heard of a split.
-                for (Optional<HashRange> left = Optional.of(range); left.isPresent(); ) {
-                    left = range.above(fence(new KeyHash(left.get().first()), least, deadline));
-                }
-                behindIt.accept(range);
-            } catch (StoreException _) {
-                missed.add(range);
-            }
+            List<HashRange> shards,
+            SegmentRevision least,
+            BiConsumer<HashRange, Deadline> behindIt,
+            Deadline deadline) {
+        return ShardSweep.asFarAsPossible(shards, () -> deadline, (hashes, until) -> {
+            long last = Math.min(hashes.last(), fence(new KeyHash(hashes.first()), least, until));
+            behindIt.accept(new HashRange(hashes.first(), last), until);
+            return last;
         });
-        return List.copyOf(missed);
     }
 
     /** The same for one shard. Returns the hash above which that has no keys. */

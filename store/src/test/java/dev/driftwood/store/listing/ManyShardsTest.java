@@ -2,6 +2,7 @@ package dev.driftwood.store.listing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.GroupId;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +68,51 @@ class ManyShardsTest extends ListingScenario {
         assertThat(shards.calls).hasValue(pages);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResentPageNeedsOnlyTheShardThatWasDownThoughThatHasSplitSince(boolean isOfAWalk) {
+        numbered("", 100).forEach(this::put);
+        var plain = new Listing.Request(BUCKET, "", "", "", 1000);
+        Listing.Request request = isOfAWalk ? plain.inWalk(7) : plain.ofCall("one");
+        failToListWhileDown(request, new ShardId(1));
+
+        shards.down.add(new ShardId(2));
+        shards.splitAll();
+        shards.down.remove(new ShardId(1));
+
+        assertThat(entriesOf(store.list(request, deadline()))).isEqualTo(numbered("", 100));
+    }
+
+    @Test
+    void anotherCallIsNotGivenThatPage() {
+        var plain = new Listing.Request(BUCKET, "", "", "", 1000);
+        failToListWhileDown(
+                plain.ofCall("one"),
+                shards.shardOf(new KeyHash(~name("new").hash().value())));
+
+        put("new");
+        shards.down.clear();
+
+        assertThat(entriesOf(store.list(plain.ofCall("two"), deadline()))).containsExactly("new");
+        assertThat(entriesOf(store.list(plain, deadline()))).containsExactly("new");
+    }
+
+    @Test
+    void aScanNeedsOnlyTheShardOfItsPage() {
+        numbered("", 300).forEach(this::put);
+        List<String> scanned = new ArrayList<>();
+
+        for (var cursor = Optional.of(ScanPage.Cursor.startOf(0, 1)); cursor.isPresent(); ) {
+            IntStream.rangeClosed(1, SHARDS).mapToObj(ShardId::new).forEach(shards.down::add);
+            shards.down.remove(shards.shardOf(new KeyHash(cursor.get().hashes().first())));
+            ScanPage page = listings.scan(BUCKET, "", 3, cursor.get(), deadline());
+            page.objects().forEach(object -> scanned.add(object.name().key()));
+            cursor = page.next();
+        }
+
+        assertThat(scanned.stream().sorted()).containsExactlyElementsOf(numbered("", 300));
+    }
+
     @Test
     void aBucketIsDeletedThoughSomeShardIsAlwaysDown() {
         failToDeleteWhileDown(new ShardId(1));
@@ -108,6 +155,18 @@ class ManyShardsTest extends ListingScenario {
         assertThat(callsFor(() -> store.versioning().set(BUCKET, true, deadline())))
                 .as("a fence and a look for staged rows, both in the shard that was missed")
                 .isEqualTo(2);
+    }
+
+    private void failToListWhileDown(Listing.Request request, GroupId shard) {
+        shards.down.add(shard);
+        shards.reached.clear();
+        assertThatThrownBy(() -> store.list(request, Deadline.after(Duration.ofMillis(100))))
+                .isInstanceOf(StoreException.Unavailable.class);
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> shards.reached.stream()
+                                .filter(ShardId.class::isInstance)
+                                .count()
+                        == SHARDS - 1);
     }
 
     private void failToDeleteWhileDown(GroupId shard) {
