@@ -12,6 +12,7 @@ import lzma
 import os
 import re
 import resource
+import signal
 import ssl
 import subprocess
 import sys
@@ -80,6 +81,8 @@ class Trial:
     def run(self) -> None:
         """Does everything. The nodes go on running afterwards."""
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        # A cluster that never forms must not keep its machines waiting.
+        signal.alarm(3 * PATIENCE_SECONDS)
         self.reached("began")
         limit = self.probe()
         self.reached("probed")
@@ -97,6 +100,7 @@ class Trial:
         if self.options.machine == 0:
             self.insist("PUT", "plan", json.dumps(self.plan()))
         plan = json.loads(self.insist("GET", "plan"))
+        signal.alarm(0)
         self.note(plan=plan)
         seconds = sum(length for _, length in plan["steps"])
         if self.fleet.here:
@@ -125,7 +129,12 @@ class Trial:
         return 1000 * cores / native_ms
 
     def plan(self) -> dict[str, object]:
-        limit = sum(float(self.insist("GET", str(index), patience=PATIENCE_SECONDS)) for index in range(len(self.hosts)))
+        """It goes ahead without machines that have not stored their share in time. Calls for their objects then count as wrong."""
+        deadline, limits = time.time() + PATIENCE_SECONDS, []
+        for index in range(len(self.hosts)):
+            with contextlib.suppress(OSError):
+                limits.append(float(self.insist("GET", str(index), patience=deadline - time.time())))
+        limit = sum(limits) / len(limits) * len(self.hosts)
         start = int(time.time() + LEAD_SECONDS) // SAMPLE_SECONDS * SAMPLE_SECONDS + SAMPLE_SECONDS
         return {"start": start, "limit": limit, "steps": [(round(limit * share / 100), length) for share, length in self.options.steps]}
 
