@@ -8,6 +8,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from statistics import fmean
 from typing import Any
@@ -33,7 +34,7 @@ def table(title: str, heading: Sequence[object], rows: Iterable[Sequence[object]
         print("| " + " | ".join(map(cell, row)) + " |")
 
 
-@dataclass
+@dataclass(frozen=True)
 class Step:
     rate: int
     start: int
@@ -88,18 +89,21 @@ class Machine:
         self.cores: int = self.facts["hardware"]["cores"]
         self.native_ms: float = self.facts["hardware"]["native_ms"]
 
+    @cache
     def used(self, step: Step) -> dict[str, float]:
         """A counter that went back belongs to a node that restarted."""
         total: dict[str, float] = defaultdict(float)
-        seconds = [second for second in sorted(self.samples) if step.start <= second <= step.end]
-        for before, after in zip(seconds, seconds[1:]):
-            for name, value in self.samples[after].items():
-                total[name] += max(0, value - self.samples[before].get(name, value))
+        last: dict[str, float] = {}
+        for second, sample in sorted(self.samples.items()):
+            for name, value in sample.items() if step.start < second <= step.end else []:
+                total[name] += max(0, value - last.get(name, 0))
+            last |= sample
         return total
 
     def phases(self, step: Step) -> Counter[str]:
         return sum((Counter(sums) for second, sums in self.summary["phases"].items() if step.start <= int(second) < step.end), Counter())
 
+    @cache
     def shares(self, step: Step) -> dict[str, float]:
         """Percent of its cores' time. Programs are charged for what a hypervisor steals while they run, so theirs is scaled to fit."""
         used = self.used(step)
@@ -147,6 +151,7 @@ class Report:
         seconds = [client.summary["endings"].get(str(second), {}) for client in self.clients for second in range(start, end)]
         return sum(map(Counter[str], seconds), Counter())
 
+    @cache
     def successes(self, step: Step) -> list[Call]:
         return sorted((call for call in self.calls if step.start <= call.due / 1000 < step.end and call.succeeded), key=lambda c: c.took)
 
@@ -242,6 +247,8 @@ class Report:
         kinds = Counter(call.job for call in slow)
         print(f"\n**At {step},** the slowest {len(slow)} by their longest phase: {dict(causes.most_common(5))};")
         print(f"by job: {dict(kinds.most_common(4))}; by source: {dict(Counter(call.source for call in slow).most_common(3))}.")
+        refusals = [sum(n for name, n in server.used(step).items() if name.startswith("refusals")) for server in self.servers]
+        print(f"{sum(map(bool, refusals))} gateways refused {sum(refusals):,.0f} calls, and one of them {max(refusals):,.0f}.")
         named = [index for index, _ in places.most_common(4)]
         rows = {server.index: [places[server.index], server.native_ms, server.phases(step)["attempt"] / step.seconds,
                                *(server.shares(step)[name] for name in ("guest", "jit", "steal", "idle")),
