@@ -21,7 +21,7 @@ The machines were virtual, shared their hosts, and differ by up to a factor of t
 
 ## 24 machines, at 30149166
 
-192 Zen 3 cores, and two more machines for clients. No answer was wrong, of 2,150 outputs that were read back. [Every step's figures](capacity/n-24/table.md) are kept. In its first and last steps, guests' threads that ended were counted as platform.
+192 Zen 3 cores, and two more machines for clients. No answer was wrong, of 2,150 outputs that were read back. [Every step's figures](capacity/n-24/table.md) are kept. In its last step, guests' threads that ended were counted as platform.
 
 ### Beside the limit
 
@@ -92,3 +92,23 @@ At 1,114 a second a machine held 7.5 calls that computed, 4.6 that waited for a 
 - **A hedge** starts at 600 ms, so it doubles just the heaviest calls: 56% of the slowest at 1,004 a second.
 - Under overload the fair shares refuse thumbnails first, so an admitted call's native time rose from 107 to 132 ms. That is why fewer calls are on time.
 - In the first 5 s, 13% were late. Most of their wait was before a gateway admitted them, while cold clients and nodes made their TLS connections.
+
+## 24 machines again, after each big change
+
+These were other machines each time, so only the shares of their own limits compare, and those only roughly: a busy host costs the tail more than it costs the limit.
+
+| | [30149166](capacity/n-24/table.md) | [50059542](capacity/o-24/table.md), with the admission window |
+|---|---|---|
+| The limit, for each core | 9.5 | 11.3 |
+| Taken by the hosts, at about half of it | 2.9% | 0.1% |
+| **Goodput for each core, and its share of the limit** | **5.8, 61%** | **7.9, 70%** |
+| The next step | 75%: 87% on time | None until the overload |
+| Its median and 99th percentile, ms | 349, 813 | 298, 616 |
+| CPU for each call there: guests, the node's other threads, other programs, ms | 116, 27, 14 | 91, 19, 10 |
+| On time for each core at 120% to 125% of the limit | 5.1 | 7.3 |
+| The median then, ms | 720 | 421 |
+| The typical commit at 45% of the limit, and at goodput, ms | 47, 88 | 32, 77 |
+| The slowest 1% that ran twice, at goodput | 13% | 69% |
+| On time while one node is killed | 99.91%, at 36% of the limit | All but 2 of 64,000, at 49% |
+
+[240 machines](3801-where-the-time-goes-on-240-machines.md) answer the second question.

@@ -327,3 +327,4 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2960](2960-what-the-fixes-cost-the-main-job.md) | What the fixes cost the main job | |
 | [3340](3340-upgrading-from-v47.md) | Upgrading from V47 | |
 | [3800](3800-where-the-time-goes.md) | Where the time goes on separate machines | |
+| [3801](3801-where-the-time-goes-on-240-machines.md) | Where the time goes on 240 machines | |

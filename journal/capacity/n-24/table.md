@@ -91,11 +91,11 @@ On time in each 5 s, %: 86.7 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100
 
 | Offered | 274 | 548 | 639 | 730 | 821 | 913 | 1,004 | 1,114 | 1,369 | 2,191 | 639 | 657 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| guest | 11.5 | 30.7 | 35.3 | 40.1 | 44.9 | 50.1 | 56.5 | 63.4 | 65.4 | 66.7 | 35.3 | 27.7 |
+| guest | 15.4 | 30.7 | 35.3 | 40.1 | 44.9 | 50.1 | 56.5 | 63.4 | 65.4 | 66.7 | 35.3 | 27.7 |
 | jit | 5.0 | 2.5 | 1.0 | 1.0 | 0.7 | 0.7 | 0.8 | 1.1 | 1.1 | 1.0 | 0.2 | 0.7 |
 | gc | 0.2 | 0.2 | 0.1 | 0.1 | 0.1 | 0.2 | 0.1 | 0.2 | 0.2 | 0.2 | 0.1 | 0.1 |
-| kernel, for the node | 2.6 | 4.1 | 4.4 | 5.0 | 5.4 | 5.9 | 6.8 | 8.4 | 9.1 | 8.6 | 4.3 | 4.1 |
-| platform | 12.9 | 7.7 | 6.2 | 8.2 | 7.8 | 8.3 | 8.4 | 9.0 | 9.8 | 9.5 | 6.6 | 14.8 |
+| kernel, for the node | 2.9 | 4.1 | 4.4 | 5.0 | 5.4 | 5.9 | 6.8 | 8.4 | 9.1 | 8.6 | 4.3 | 4.1 |
+| platform | 8.6 | 7.7 | 6.2 | 8.2 | 7.8 | 8.3 | 8.4 | 9.0 | 9.8 | 9.5 | 6.6 | 14.8 |
 | other programs | 3.3 | 5.1 | 5.5 | 6.0 | 6.4 | 6.7 | 7.1 | 8.0 | 8.2 | 8.1 | 5.4 | 5.5 |
 | steal | 2.8 | 4.6 | 4.0 | 4.0 | 3.7 | 2.9 | 3.6 | 4.2 | 4.1 | 4.1 | 2.0 | 3.3 |
 | iowait | 0.7 | 1.3 | 1.4 | 1.4 | 1.4 | 1.2 | 0.9 | 0.3 | 0.1 | 0.0 | 1.5 | 1.5 |
@@ -130,7 +130,7 @@ On time in each 5 s, %: 86.7 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | all CPU, ms | 249 | 176 | 158 | 156 | 153 | 149 | 154 | 155 | 148 | 179 | 157 | 155 |
 | native CPU | 108 | 107 | 108 | 107 | 107 | 107 | 108 | 108 | 110 | 132 | 107 | 107 |
-| threads: guest | 84.1 | 112 | 110 | 108 | 109 | 108 | 114 | 116 | 110 | 135 | 111 | 84.6 |
+| threads: guest | 115 | 112 | 110 | 108 | 109 | 108 | 114 | 116 | 110 | 135 | 111 | 84.6 |
 | threads: jit | 37.3 | 9.3 | 3.1 | 2.8 | 1.7 | 1.5 | 1.6 | 2.1 | 1.8 | 1.9 | 0.6 | 2.1 |
 | threads: gc | 2.1 | 0.7 | 0.4 | 0.4 | 0.4 | 0.4 | 0.2 | 0.3 | 0.3 | 0.4 | 0.3 | 0.3 |
 | threads: virtual | 27.1 | 14.7 | 12.6 | 11.9 | 11.4 | 10.7 | 10.6 | 10.4 | 10.3 | 12.5 | 11.5 | 11.7 |
@@ -139,23 +139,23 @@ On time in each 5 s, %: 86.7 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100
 | threads: disk | 3.2 | 2.0 | 1.9 | 1.9 | 1.8 | 1.7 | 2.0 | 2.3 | 1.7 | 1.4 | 1.4 | 1.2 |
 | threads: raft | 8.0 | 5.1 | 4.5 | 4.3 | 4.0 | 3.6 | 3.3 | 3.2 | 3.3 | 4.0 | 4.1 | 4.4 |
 | threads: rocksdb | 0.3 | 0.5 | 0.6 | 0.5 | 0.5 | 0.7 | 0.7 | 0.7 | 0.8 | 0.4 | 3.5 | 2.2 |
-| threads: other | 1.4 | 0.7 | 0.6 | 0.6 | 0.5 | 0.5 | 0.6 | 0.6 | 0.8 | 1.0 | 1.1 | 0.9 |
-| other programs | 23.9 | 18.2 | 17.0 | 15.9 | 15.1 | 14.0 | 13.9 | 13.9 | 13.1 | 15.5 | 16.7 | 16.5 |
+| threads: other | 1.4 | 0.7 | 0.6 | 0.6 | 0.5 | 0.5 | 0.6 | 0.6 | 0.8 | 1.0 | 1.1 | 1.0 |
+| other programs | 23.9 | 18.3 | 17.0 | 15.9 | 15.1 | 14.0 | 13.9 | 13.9 | 13.1 | 15.5 | 16.7 | 16.5 |
 | read, KiB | 5,372 | 5,129 | 5,143 | 5,176 | 4,981 | 4,961 | 5,000 | 4,774 | 3,696 | 3,879 | 5,398 | 5,419 |
 | written, KiB | 505 | 564 | 563 | 572 | 571 | 572 | 588 | 546 | 543 | 515 | 1,064 | 851 |
 | sent, KiB | 572 | 553 | 545 | 554 | 551 | 561 | 673 | 790 | 618 | 650 | 560 | 541 |
-| requests between nodes | 17.9 | 17.0 | 16.7 | 16.5 | 16.0 | 15.3 | 14.7 | 14.5 | 15.2 | 18.3 | 16.5 | 16.4 |
-| of them attempt.ship | 0.8 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.3 | 1.0 | 1.0 |
+| requests between nodes | 18.7 | 17.0 | 16.7 | 16.5 | 16.0 | 15.3 | 14.7 | 14.5 | 15.2 | 18.3 | 16.5 | 16.4 |
+| of them attempt.ship | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.3 | 1.0 | 1.0 |
 | of them file.push | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.2 | 1.0 | 0.8 | 1.1 | 1.0 |
 | of them file.seal | 0.5 | 0.5 | 0.4 | 0.5 | 0.5 | 0.5 | 0.5 | 0.5 | 0.4 | 0.4 | 0.5 | 0.4 |
 | of them group.propose | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 1.1 | 1.4 | 1.7 | 1.0 | 1.0 |
 | of them group.query | 1.6 | 1.5 | 1.6 | 1.5 | 1.5 | 1.5 | 1.5 | 1.6 | 1.5 | 2.0 | 1.5 | 1.6 |
 | of them group.who-leads | 0.2 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 |
-| of them invocation.claim | 0.6 | 0.8 | 0.8 | 0.8 | 0.9 | 0.9 | 0.9 | 1.1 | 1.2 | 1.0 | 0.8 | 0.8 |
+| of them invocation.claim | 1.0 | 0.8 | 0.8 | 0.8 | 0.9 | 0.9 | 0.9 | 1.1 | 1.2 | 1.0 | 0.8 | 0.8 |
 | of them raft.message | 2.4 | 2.2 | 2.1 | 2.0 | 1.9 | 1.6 | 1.4 | 1.3 | 1.4 | 1.8 | 2.1 | 2.0 |
 | of them raft.pulse | 0.6 | 0.2 | 0.1 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.1 | 0.1 |
 | of them raft.term | 2.1 | 1.9 | 1.9 | 1.9 | 1.8 | 1.8 | 1.8 | 1.8 | 1.8 | 2.3 | 1.9 | 1.8 |
-| of them task.report | 0.2 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.5 | 0.9 | 0.3 | 0.3 |
+| of them task.report | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 | 0.5 | 0.9 | 0.3 | 0.3 |
 | of them witness.testify | 6.6 | 6.3 | 6.2 | 6.1 | 5.9 | 5.4 | 3.9 | 1.7 | 2.2 | 2.8 | 5.8 | 6.2 |
 | of them placement.inquire | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.2 | 0.6 | 1.8 | 1.8 | 2.1 | 0.0 | 0.0 |
 | of them file.pull | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.5 | 0.9 | 0.4 | 0.5 | 0.0 | 0.0 |
@@ -175,19 +175,21 @@ On time in each 5 s, %: 86.7 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100.0 100
 
 **At 274,** the slowest 54 by their longest phase: {'client, HTTP': 37, 'compute': 11, 'tasks': 3, 'commit': 2, 'rest': 1};
 by job: {'thumbnail jpg': 30, 'thumbnail heic': 7, 'preview mov': 5, 'transcode m4a': 5}; by source: {'11/media/clip-0001.mov': 2, '16/media/photo-0003.heic': 2, '14/media/photo-0000.jpg': 1}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 274
 
 | Machine | Slow calls | Native ms | Attempts/s | guest % | jit % | steal % | idle % | Read MiB/s | Disk busy % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 10 | 7 | 116 | 17.8 | 10.6 | 5.5 | 17.7 | 46.5 | 46.0 | 11.7 |
-| 7 | 6 | 108 | 21.0 | 14.1 | 4.9 | 1.6 | 57.9 | 47.9 | 8.8 |
-| 15 | 5 | 109 | 22.6 | 13.4 | 4.9 | 1.0 | 61.3 | 62.7 | 9.1 |
-| 23 | 4 | 102 | 23.5 | 13.0 | 4.5 | 0.3 | 62.4 | 68.2 | 9.4 |
-| median | 2 | 107 | 21.0 | 11.6 | 4.9 | 1.0 | 62.3 | 60.4 | 9.3 |
+| 10 | 7 | 116 | 17.8 | 14.4 | 5.5 | 17.7 | 46.5 | 46.0 | 11.7 |
+| 7 | 6 | 108 | 21.0 | 18.0 | 4.9 | 1.6 | 57.9 | 47.9 | 8.8 |
+| 15 | 5 | 109 | 22.6 | 17.2 | 4.9 | 1.0 | 61.3 | 62.7 | 9.1 |
+| 23 | 4 | 102 | 23.5 | 17.2 | 4.5 | 0.3 | 62.4 | 68.2 | 9.4 |
+| median | 2 | 107 | 21.0 | 15.2 | 4.9 | 1.0 | 62.3 | 60.4 | 9.3 |
 
 **At 548,** the slowest 274 by their longest phase: {'compute': 269, 'tasks': 5};
 by job: {'preview mp4': 182, 'thumbnail heic': 43, 'preview mov': 40, 'contact_sheet json': 5}; by source: {'0/media/clip-0000.mp4': 14, '2/media/clip-0000.mp4': 13, '3/media/clip-0000.mp4': 13}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 548
 
@@ -201,6 +203,7 @@ by job: {'preview mp4': 182, 'thumbnail heic': 43, 'preview mov': 40, 'contact_s
 
 **At 639,** the slowest 127 by their longest phase: {'compute': 120, 'tasks': 7};
 by job: {'preview mp4': 72, 'preview mov': 29, 'thumbnail heic': 19, 'contact_sheet json': 7}; by source: {'0/media/clip-0000.mp4': 10, '2/media/clip-0000.mp4': 8, '1/media/clip-0000.mp4': 7}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 639
 
@@ -214,6 +217,7 @@ by job: {'preview mp4': 72, 'preview mov': 29, 'thumbnail heic': 19, 'contact_sh
 
 **At 730,** the slowest 148 by their longest phase: {'compute': 141, 'tasks': 4, 'commit': 3};
 by job: {'preview mp4': 94, 'thumbnail heic': 28, 'preview mov': 17, 'contact_sheet json': 4}; by source: {'0/media/clip-0000.mp4': 13, '1/media/clip-0000.mp4': 7, '3/media/clip-0000.mp4': 7}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 730
 
@@ -227,6 +231,7 @@ by job: {'preview mp4': 94, 'thumbnail heic': 28, 'preview mov': 17, 'contact_sh
 
 **At 821,** the slowest 163 by their longest phase: {'compute': 162, 'tasks': 1};
 by job: {'preview mp4': 117, 'preview mov': 25, 'thumbnail heic': 20, 'contact_sheet json': 1}; by source: {'1/media/clip-0000.mp4': 14, '0/media/clip-0000.mp4': 12, '5/media/clip-0000.mp4': 7}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 821
 
@@ -240,6 +245,7 @@ by job: {'preview mp4': 117, 'preview mov': 25, 'thumbnail heic': 20, 'contact_s
 
 **At 913,** the slowest 184 by their longest phase: {'compute': 178, 'tasks': 6};
 by job: {'preview mp4': 115, 'preview mov': 34, 'thumbnail heic': 28, 'contact_sheet json': 6}; by source: {'0/media/clip-0000.mp4': 11, '14/media/clip-0000.mp4': 7, '1/media/clip-0000.mp4': 6}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 913
 
@@ -249,10 +255,11 @@ by job: {'preview mp4': 115, 'preview mov': 34, 'thumbnail heic': 28, 'contact_s
 | 3 | 20 | 107 | 63.1 | 39.3 | 0.7 | 18.1 | 20.4 | 148 | 27.2 |
 | 4 | 15 | 99.2 | 65.0 | 51.8 | 0.8 | 9.2 | 17.4 | 187 | 23.0 |
 | 19 | 14 | 111 | 65.0 | 50.8 | 0.8 | 1.4 | 25.6 | 167 | 20.6 |
-| median | 7 | 107 | 71.8 | 50.7 | 0.8 | 1.3 | 25.4 | 186 | 20.6 |
+| median | 7 | 107 | 71.8 | 50.6 | 0.8 | 1.3 | 25.4 | 186 | 20.6 |
 
 **At 1,004,** the slowest 198 by their longest phase: {'compute': 179, 'tasks': 18, 'queue': 1};
 by job: {'preview mp4': 91, 'thumbnail heic': 44, 'preview mov': 39, 'contact_sheet json': 18}; by source: {'0/media/clip-0000.mp4': 13, '17/media/clip-0000.mp4': 7, '2/media/clip-0000.mp4': 7}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 1,004
 
@@ -266,6 +273,7 @@ by job: {'preview mp4': 91, 'thumbnail heic': 44, 'preview mov': 39, 'contact_sh
 
 **At 1,114,** the slowest 221 by their longest phase: {'compute': 170, 'tasks': 26, 'queue': 21, 'commit': 4};
 by job: {'preview mp4': 86, 'preview mov': 44, 'thumbnail heic': 38, 'contact_sheet json': 26}; by source: {'0/media/clip-0000.mp4': 10, '1/media/clip-0000.mp4': 9, '8/media/clip-0000.mp4': 7}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 1,114
 
@@ -279,6 +287,7 @@ by job: {'preview mp4': 86, 'preview mov': 44, 'thumbnail heic': 38, 'contact_sh
 
 **At 1,369,** the slowest 182 by their longest phase: {'compute': 105, 'admission': 42, 'queue': 18, 'tasks': 14, 'pull': 3};
 by job: {'thumbnail heic': 64, 'preview mp4': 54, 'preview mov': 23, 'thumbnail jpg': 19}; by source: {'0/media/clip-0000.mp4': 11, '13/media/photo-0007.heic': 7, '1/media/photo-0003.heic': 6}.
+22 gateways refused 2,055 calls, and one of them 183.
 
 ### Where they spent most, at 1,369
 
@@ -292,6 +301,7 @@ by job: {'thumbnail heic': 64, 'preview mp4': 54, 'preview mov': 23, 'thumbnail 
 
 **At 2,191,** the slowest 150 by their longest phase: {'compute': 95, 'queue': 23, 'tasks': 20, 'admission': 11, 'commit': 1};
 by job: {'preview mp4': 71, 'preview mov': 23, 'contact_sheet json': 21, 'thumbnail jpg': 16}; by source: {'0/media/clip-0000.mp4': 16, '13/media/clip-0000.mp4': 5, '3/media/clip-0003.mov': 4}.
+24 gateways refused 17,786 calls, and one of them 1,952.
 
 ### Where they spent most, at 2,191
 
@@ -305,6 +315,7 @@ by job: {'preview mp4': 71, 'preview mov': 23, 'contact_sheet json': 21, 'thumbn
 
 **At 639,** the slowest 127 by their longest phase: {'compute': 62, 'queue': 43, 'tasks': 19, 'admission': 3};
 by job: {'thumbnail jpg': 35, 'thumbnail heic': 33, 'preview mp4': 24, 'contact_sheet json': 19}; by source: {'0/media/clip-0000.mp4': 6, '5/media/photo-0000.jpg': 2, '2/media/clip-0000.mp4': 2}.
+14 gateways refused 53 calls, and one of them 13.
 
 ### Where they spent most, at 639
 
@@ -318,6 +329,7 @@ by job: {'thumbnail jpg': 35, 'thumbnail heic': 33, 'preview mp4': 24, 'contact_
 
 **At 657,** the slowest 294 by their longest phase: {'compute': 208, 'tasks': 31, 'commit': 30, 'look_up': 13, 'rest': 5};
 by job: {'preview mp4': 107, 'thumbnail heic': 87, 'contact_sheet json': 32, 'thumbnail jpg': 30}; by source: {'0/media/clip-0000.mp4': 24, '1/media/clip-0000.mp4': 11, '7/media/photo-0003.heic': 7}.
+0 gateways refused 0 calls, and one of them 0.
 
 ### Where they spent most, at 657
 
