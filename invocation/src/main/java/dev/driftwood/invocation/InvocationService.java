@@ -97,6 +97,9 @@ public final class InvocationService implements AutoCloseable {
     private static final int SPILL_OVER_MEMORY = 8;
     private static final Duration TICK = Duration.ofMillis(200);
 
+    /** Most attempts end sooner, and so cost no heartbeat to their nodes. */
+    private static final Duration WATCH_AFTER = Duration.ofMillis(400);
+
     /**
      * @param memoryBytes the budget for guest memory, continuations in transit, read buffers and waiting clients
      * @param compilerBytes what compilers may use before they borrow from that budget
@@ -136,6 +139,8 @@ public final class InvocationService implements AutoCloseable {
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
     private final CallForwarder forwarder;
+    private final Transport transport;
+    private final WaitingSends sends;
     private final AttemptHeartbeats attemptHeartbeats;
     private final RankClockGossip rankGossip;
     private final Tracing tracing;
@@ -150,7 +155,7 @@ public final class InvocationService implements AutoCloseable {
     private volatile boolean isWarm;
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
-        Transport transport = cluster.transport();
+        transport = cluster.transport();
         statistics = new InvocationStatistics(InstantSource.system(), metrics);
 
         long reuseBytes = settings.memoryBytes() / MEMORY_OVER_REUSE;
@@ -178,7 +183,7 @@ public final class InvocationService implements AutoCloseable {
         breaker = new ShardCircuitBreaker(
                 new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var sends = new WaitingSends(homes, memory, clock, Thread::startVirtualThread);
+        sends = new WaitingSends(homes, memory, clock, Thread::startVirtualThread);
         var claims = new EarlyAttemptClaimService(transport, sends);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
@@ -198,7 +203,7 @@ public final class InvocationService implements AutoCloseable {
             completionNotifier.announce(ended);
         };
         var shipping = new ContinuationShipper(
-                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, metrics);
+                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, sends, metrics);
         var drafts = new RenditionOutputTransfer(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
         var coordinator = new CommitCoordinator(
@@ -396,6 +401,8 @@ public final class InvocationService implements AutoCloseable {
     private void tick() {
         try {
             attemptHeartbeats.send(clock.nanos());
+            sends.findLostAttempts((node, age) ->
+                    (age.compareTo(WATCH_AFTER) < 0 ? transport.stateOf(node) : transport.watch(node)).isLate());
             breaker.tick();
             rankGossip.tick();
             localHomes.review(isWarm);

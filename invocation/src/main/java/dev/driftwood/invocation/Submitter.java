@@ -64,11 +64,13 @@ record Submitter(
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
         try (WaitingSends.Waiter waiter = sends.expect(send)) {
             boolean startsEarly = startsEarly(permit, send, wait);
-            Deadline overdueAt =
-                    Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+            Deadline overdueAt = Deadline.after(
+                    clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+            boolean mayAwaitCommit = startsEarly && mayAwaitCommit(request, wait);
+            Runnable ifOverdue = () -> hedge(send, waiter, mayAwaitCommit, false);
+            waiter.ifAttemptIsLost(() -> hedge(send, waiter, mayAwaitCommit, true));
             if (startsEarly) {
-                boolean mayAwaitCommit = mayAwaitCommit(request, wait);
-                send.runThenAccept(host, mayAwaitCommit, overdueAt, () -> hedge(send, mayAwaitCommit));
+                send.runThenAccept(host, mayAwaitCommit, overdueAt, ifOverdue);
             } else if (permit.knownObstacle().isPresent()) {
                 send.withdraw(permit.knownObstacle().get());
             } else {
@@ -89,7 +91,7 @@ record Submitter(
                     && !overdueAt.hasPassed()
                     && overdueAt.remaining().compareTo(wait) < 0
                     && waiter.await(overdueAt).isEmpty()) {
-                hedge(send, false);
+                hedge(send, waiter, false, false);
             }
             Entry entry = await(verdict, waiter, deadline);
             learnFrom(verdict, entry);
@@ -159,15 +161,16 @@ record Submitter(
      * Starts a rival to an attempt that is overdue, in case that is lost, or is stuck on a slow node or disk. Home lets only
      * one of them commit, as with any two attempts. A hedge is background work: when the cluster is busy,
      * attempts are slow because they queue, and doubling them would only lengthen the queue.
+     *
+     * @param isLost whether the attempt's node has fallen silent. The hedge then doubles nothing, and is admitted as a retry
      */
-    private void hedge(PendingSubmission send, boolean mayAwaitCommit) {
+    private void hedge(PendingSubmission send, WaitingSends.Waiter waiter, boolean mayAwaitCommit, boolean isLost) {
         Request request = send.request();
         String code = request.getCode().getHash();
         Duration cpu = host.usualCpu(code);
         if (cpu.isPositive()
                 && !isHeldBack(request)
-                && host.admitBackground(code)
-                && speculation.tryHedge(cpu)
+                && waiter.takeHedge(() -> isLost ? host.admitRetry(cpu) : host.admitBackground(code) && speculation.tryHedge(cpu))
                 && send.prepareHedge()) {
             host.startHedge(
                     request,

@@ -58,6 +58,7 @@ public final class ContinuationShipper implements AttemptShipper {
     private final PeerLoadTable peerLoadTable;
     private final FunctionProfiles functionProfiles;
     private final PeerSuspicion liveness;
+    private final WaitingSends sends;
     private final DistributionSummary shipped;
 
     public ContinuationShipper(
@@ -66,7 +67,9 @@ public final class ContinuationShipper implements AttemptShipper {
             Budget memory,
             PeerLoadTable peerLoadTable,
             FunctionProfiles functionProfiles,
+            WaitingSends sends,
             MeterRegistry metrics) {
+        this.sends = sends;
         this.transport = transport;
         this.memory = memory;
         this.liveness = liveness;
@@ -112,11 +115,13 @@ public final class ContinuationShipper implements AttemptShipper {
             learnFrom(node, receipt, attempt.journey());
             if (receipt.getTaken()) {
                 shipped.record(size);
+                if (attempt.task().isEmpty()) {
+                    sends.noteShipped(attempt.request(), node);
+                }
             }
             return receipt.getTaken();
         } catch (CallFailed e) {
             log.debug("It could not go to {}: {}", node, e.getMessage());
-            peerLoadTable.rememberSilence(node);
             if (e.mayHaveRun()) {
                 attempt.beforeCopying();
             }

@@ -13,6 +13,8 @@ public interface GatewayNode extends PendingSubmission.Runner {
 
     boolean admitBackground(String code);
 
+    boolean admitRetry(Duration cpu);
+
     void learnFrom(Entry ended);
 
     void forget(Request request);

@@ -51,9 +51,6 @@ public final class PeerLoadTable implements ClusterLoadView {
     /** A holder that spoke this recently is not asked again, and every reply of any kind counts as speaking. */
     private static final Duration FRESH = Duration.ofMillis(50);
 
-    /** What a node that did not answer is taken to have quoted. */
-    private static final Duration SILENCE = Duration.ofSeconds(2);
-
     private static final int QUOTES_AVERAGED = 16;
 
     /** A disk that reads a typical object within this time is left out of quotes. */
@@ -166,7 +163,6 @@ public final class PeerLoadTable implements ClusterLoadView {
         long sentAt = System.nanoTime();
         return transport.callAsync(candidate.node(), INQUIRE, inquiry, deadline).handle((quote, failure) -> {
             if (failure != null) {
-                rememberSilence(candidate.node());
                 return Optional.empty();
             }
             liveness.linkTo(candidate.node()).answered(Duration.ofNanos(System.nanoTime() - sentAt));
@@ -223,16 +219,6 @@ public final class PeerLoadTable implements ClusterLoadView {
                 node, new Heard(quote.toBuilder().setLongWaitMicros(waitMicros).build(), System.nanoTime()));
         long waitNanos = 1000 * quote.getLongWaitMicros();
         usualWaitNanos.updateAndGet(usual -> usual + (waitNanos - usual) / QUOTES_AVERAGED);
-    }
-
-    /** Its last quote would otherwise only get better with age, until it is suspected. */
-    void rememberSilence(NodeId node) {
-        long waitMicros = SILENCE.toNanos() / 1000;
-        Quote never = Quote.newBuilder()
-                .setShortWaitMicros(waitMicros)
-                .setLongWaitMicros(waitMicros)
-                .build();
-        heard.put(node, new Heard(never, System.nanoTime()));
     }
 
     /** For no object in particular. */

@@ -1,5 +1,11 @@
 package dev.driftwood.invocation.host;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.function.BiPredicate;
+import java.time.Duration;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.invocation.wire.Request;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Budget;
@@ -82,6 +88,29 @@ public final class WaitingSends {
         }
     }
 
+    /** Notes where this node has sent an attempt, if its send waits here. */
+    void noteShipped(Request request, NodeId node) {
+        Waiter waiter = waiters.get(SendId.of(request));
+        if (waiter != null) {
+            waiter.shippedTo = node;
+        }
+    }
+
+    /**
+     * Tells each send whose attempt went to a node that has since fallen silent. Call it a few times a second, from one thread.
+     *
+     * @param isSilent is also given the send's age
+     */
+    public void findLostAttempts(BiPredicate<NodeId, Duration> isSilent) {
+        for (Waiter waiter : waiters.values()) {
+            NodeId node = waiter.shippedTo;
+            if (node != null && isSilent.test(node, waiter.send.age())) {
+                waiter.shippedTo = null;
+                background.execute(waiter.ifLost);
+            }
+        }
+    }
+
     public void deliver(Entry ended) {
         Waiter waiter = waiters.get(SendId.of(ended.getRequest()));
         if (waiter != null) {
@@ -94,6 +123,9 @@ public final class WaitingSends {
         private final CompletableFuture<Entry> ending = new CompletableFuture<>();
         private Optional<Budget.Lease> paid = Optional.empty();
         private boolean isClosed;
+        private boolean isHedged;
+        private volatile @Nullable NodeId shippedTo;
+        private volatile Runnable ifLost = () -> {};
 
         private Waiter(PendingSubmission send) {
             this.send = send;
@@ -107,6 +139,19 @@ public final class WaitingSends {
             int bytes = ended.getSerializedSize();
             paid = memory.tryTake(bytes > UNCHARGED_BYTES ? (long) RunSupervisor.HEAP_WEIGHT * bytes : 0);
             paid.ifPresent(_ -> ending.complete(ended));
+        }
+
+        public void ifAttemptIsLost(Runnable task) {
+            ifLost = task;
+        }
+
+        /** A send has one hedge at most, since its function may be what kills nodes. */
+        public synchronized boolean takeHedge(BooleanSupplier isAdmitted) {
+            if (isClosed || isHedged) {
+                return false;
+            }
+            isHedged = isAdmitted.getAsBoolean();
+            return isHedged;
         }
 
         public Optional<Entry> await(Deadline deadline) {

@@ -3,6 +3,8 @@ package dev.driftwood.invocation.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.net.identity.NodeId;
+import java.util.ArrayList;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.LoneTransport;
@@ -45,6 +47,29 @@ class WaitingSendsTest {
 
             assertThat(claimAfterTheReply(claims, 1).hasNumber()).isTrue();
             assertThat(claimAfterTheReply(claims, 2).hasNumber()).isFalse();
+        }
+    }
+
+    @Test
+    void aSendIsToldOnceThatItsAttemptsNodeHasFallenSilentAndGetsOneHedgeInAll() {
+        var silent = new NodeId("s1", 1);
+        var told = new ArrayList<Long>();
+        try (var lost = sends.expect(send(1));
+                var elsewhere = sends.expect(send(2));
+                var here = sends.expect(send(3))) {
+            lost.ifAttemptIsLost(() -> told.add(1L));
+            elsewhere.ifAttemptIsLost(() -> told.add(2L));
+            here.ifAttemptIsLost(() -> told.add(3L));
+            sends.noteShipped(request(1).build(), silent);
+            sends.noteShipped(request(2).build(), new NodeId("s2", 2));
+
+            sends.findLostAttempts((node, _) -> node.equals(silent));
+            sends.findLostAttempts((node, _) -> node.equals(silent));
+
+            assertThat(told).containsExactly(1L);
+            assertThat(lost.takeHedge(() -> false)).isFalse();
+            assertThat(lost.takeHedge(() -> true)).isTrue();
+            assertThat(lost.takeHedge(() -> true)).isFalse();
         }
     }
 
