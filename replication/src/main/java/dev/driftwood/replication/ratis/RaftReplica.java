@@ -305,11 +305,6 @@ public final class RaftReplica implements AutoCloseable {
         return applier.appliedBytes();
     }
 
-    /** Their number. */
-    public long appliedCommands() {
-        return applier.appliedCommands();
-    }
-
     public Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         if (request.getKind() == Envelope.Kind.APPEND) {
             forks.hear(sender, request.getApplied(), request.getHistory());

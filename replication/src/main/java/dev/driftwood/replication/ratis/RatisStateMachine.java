@@ -70,10 +70,8 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile boolean logIsOutOfRoom;
     private volatile Deadline quietAt = Deadline.after(QUIET_AFTER);
 
-    /** Only the applying thread writes these. */
+    /** Only the applying thread writes this. */
     private volatile long appliedBytes;
-
-    private volatile long appliedCommands;
 
     /** Only the applying thread uses this. */
     private boolean hasGivenUp;
@@ -150,10 +148,6 @@ final class RatisStateMachine extends BaseStateMachine {
         return quietAt.hasPassed();
     }
 
-    long appliedCommands() {
-        return appliedCommands;
-    }
-
     long appliedBytes() {
         return appliedBytes;
     }
@@ -228,7 +222,6 @@ final class RatisStateMachine extends BaseStateMachine {
             Batch batch = transaction.getStateMachineContext() instanceof Proposed proposed
                     ? proposed.batch
                     : SharedBytes.parse(Batch.parser(), RatisConversions.bytes(data));
-            appliedCommands = appliedCommands() + batch.getCommandsCount();
             List<Reply> results =
                     state.apply(entry.getTerm(), entry.getIndex(), batch.getCommandsList(), host.machines());
             if (transaction.getStateMachineContext() instanceof Proposed proposed) {

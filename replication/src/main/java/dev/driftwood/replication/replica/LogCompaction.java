@@ -32,9 +32,6 @@ final class LogCompaction {
 
     private static final int FLUSH_AFTER_ENTRIES = KEPT_ENTRIES / 2;
     private static final long FLUSH_AFTER_BYTES = KEPT_BYTES / 4;
-    /** A node that restarts applies them again, in code that is not compiled yet. */
-    private static final int FLUSH_AFTER_COMMANDS = Integer.getInteger("flush", 512);
-
     /** So that quiet groups give their write buffers back. */
     private static final Duration FLUSH_AFTER = Duration.ofSeconds(30);
 
@@ -51,7 +48,6 @@ final class LogCompaction {
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private Deadline due = Deadline.after(FLUSH_AFTER);
     private Deadline nextRound = Deadline.after(ROUND);
-    private long commandsAtLastFlush;
     private long appliedAtLastRound = -1;
     private long expendable = -1;
     private boolean keepsLongerTail;
@@ -72,8 +68,7 @@ final class LogCompaction {
         long appliedBytes = raft.appliedBytes();
         boolean grown =
                 entries >= FLUSH_AFTER_ENTRIES || appliedBytes - flushes.getLast().appliedBytes >= FLUSH_AFTER_BYTES;
-        boolean isDue = due.hasPassed() || raft.appliedCommands() - commandsAtLastFlush >= FLUSH_AFTER_COMMANDS;
-        if (entries > 0 && (grown || (isDue && !hasSlowDisk))) {
+        if (entries > 0 && (grown || (due.hasPassed() && !hasSlowDisk))) {
             flushAndTrim();
         }
         if (keepsLongerTail) {
@@ -110,7 +105,6 @@ final class LogCompaction {
 
     private void flushAndTrim() throws NotApplied {
         long appliedBytes = raft.appliedBytes();
-        commandsAtLastFlush = raft.appliedCommands();
         Applied flushed = state.flush();
         due = Deadline.after(FLUSH_AFTER);
         if (flushed.getIndex() > flushes.getLast().index) {
