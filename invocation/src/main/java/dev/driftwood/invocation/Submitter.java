@@ -64,8 +64,8 @@ record Submitter(
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
         try (WaitingSends.Waiter waiter = sends.expect(send)) {
             boolean startsEarly = startsEarly(permit, send, wait);
-            Deadline overdueAt = Deadline.after(
-                    clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+            Deadline overdueAt =
+                    Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
             boolean mayAwaitCommit = startsEarly && mayAwaitCommit(request, wait);
             Runnable ifOverdue = () -> hedge(send, waiter, mayAwaitCommit, false);
             waiter.ifAttemptIsLost(() -> hedge(send, waiter, mayAwaitCommit, true));
@@ -170,7 +170,8 @@ record Submitter(
         Duration cpu = host.usualCpu(code);
         if (cpu.isPositive()
                 && !isHeldBack(request)
-                && waiter.takeHedge(() -> isLost ? host.admitRetry(cpu) : host.admitBackground(code) && speculation.tryHedge(cpu))
+                && waiter.takeHedge(
+                        () -> isLost ? host.admitRetry(cpu) : host.admitBackground(code) && speculation.tryHedge(cpu))
                 && send.prepareHedge()) {
             host.startHedge(
                     request,

@@ -1,11 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.function.BiPredicate;
-import java.time.Duration;
-import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.invocation.wire.Request;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Budget;
@@ -20,11 +14,17 @@ import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.identity.NodeId;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The sends whose clients wait at this gateway, for the claims and the endings that their attempts bring. Thread-safe. */
 public final class WaitingSends {

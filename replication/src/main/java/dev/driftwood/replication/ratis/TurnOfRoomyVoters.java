@@ -1,7 +1,7 @@
 package dev.driftwood.replication.ratis;
 
-import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import java.time.Duration;
 import java.util.OptionalLong;
 
@@ -25,7 +25,8 @@ final class TurnOfRoomyVoters {
         if (beganAtNanos.isEmpty()) {
             beganAtNanos = OptionalLong.of(clock.nanos());
         }
-        return clock.nanos() - beganAtNanos.getAsLong() >= (isAVoterSilent ? LENGTH : LENGTH_WHILE_ALL_ANSWER).toNanos();
+        return clock.nanos() - beganAtNanos.getAsLong()
+                >= (isAVoterSilent ? LENGTH : LENGTH_WHILE_ALL_ANSWER).toNanos();
     }
 
     synchronized void noteLeader() {
