@@ -45,9 +45,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Takes the changes of one run by the shortest path that they allow. {@code CommitLedger} has the paths, and why they are safe.
+ * The one transaction of a run: plan, stage the other keys, decide at one shard, apply, and finish. That shard is a key's or home's. If
+ * home has every key, all the steps are one entry. {@code CommitLedger} says why that is safe.
  *
- * <p>Each method that tries a path returns nothing if it wrote nothing and the same changes may be tried again.
+ * <p>Each method that tries it returns nothing if it wrote nothing and the same changes may be tried again.
  */
 record RunCommit(
         HomeSteps steps,
@@ -78,8 +79,8 @@ record RunCommit(
                 .or(this::decidingOutput);
         deciding.ifPresent(prepared::leaveUnstaged);
         while (true) {
-            Optional<CommitOutcome> decision =
-                    deciding.isPresent() ? tryDirectRound(deciding.get()) : tryShortestPath();
+            Optional<Command.End> end = deciding.isPresent() ? Optional.empty() : inOneEntry();
+            Optional<CommitOutcome> decision = end.isPresent() ? tryOneEntry(end.get()) : tryRound(deciding.or(this::onlyKey));
             if (decision.isPresent()) {
                 return decision.get();
             }
@@ -104,6 +105,10 @@ record RunCommit(
         return Optional.of(blind.getFirst().name());
     }
 
+    private Optional<ObjectName> onlyKey() {
+        return needsRows() ? Optional.empty() : Optional.of(prepared.names().getFirst());
+    }
+
     private boolean needsRows() {
         return changes.changes().size() > 1 || changes.inputs().checksListings();
     }
@@ -122,14 +127,6 @@ record RunCommit(
                         && prepared.forPlanAt(home()).isEmpty()
                 ? prepared.names().stream().min(Comparator.comparing(ObjectName::toString))
                 : Optional.empty();
-    }
-
-    private Optional<CommitOutcome> tryShortestPath() throws HomeUnreachable {
-        Optional<Command.End> inOneEntry = inOneEntry();
-        if (inOneEntry.isPresent()) {
-            return tryOneEntry(inOneEntry.get());
-        }
-        return needsRows() ? tryStagedRound() : tryDirectRound(prepared.names().getFirst());
     }
 
     private Optional<Command.End> inOneEntry() {
@@ -156,26 +153,67 @@ record RunCommit(
         return result.isPresent() ? afterRefusal(result.get()) : Optional.empty();
     }
 
-    private Optional<CommitOutcome> tryDirectRound(ObjectName deciding) throws HomeUnreachable {
+    /** @param deciding the key whose write decides it, unless home does */
+    private Optional<CommitOutcome> tryRound(Optional<ObjectName> deciding) throws HomeUnreachable {
         requireTimeToPlan();
-        List<Change> listed = changes.changes().stream()
-                .filter(change -> change.name().equals(deciding) || !(change.edit() instanceof KeyEdit.None))
-                .toList();
-        CommitRound direct = CommitRound.newBuilder()
-                .setPhase(CommitRound.Phase.DIRECT)
-                .addAllKeys(listed.stream().map(RunCommit::planned).toList())
-                .setDecidingKey(listed.stream().map(Change::name).toList().indexOf(deciding))
-                .setEnding(ending)
-                .setIsAnsweredAtWrite(!needsRows() && attempt.waitingClient().isPresent())
-                .build();
-        Verdict plan = plan(direct);
+        CommitRound planned = describe(deciding);
+        Verdict plan = plan(planned);
         if (!plan.getGranted()) {
             return Optional.of(HomeSteps.conclusionOf(plan));
         }
-        Round round = roundOf(plan).decidedBy(deciding);
+        Round round = roundOf(plan, deciding);
+        CommitResult staging;
+        try {
+            staging = deciding.isPresent() && changes.changes().size() == 1
+                    ? new CommitResult.Staged()
+                    : prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
+        } catch (StoreException failure) {
+            // Otherwise home could neither fail the invocation nor run it again until a silent shard returns.
+            bar(round, deciding, plan);
+            abort(round, Optional.empty());
+            throw failure;
+        }
+        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeToDecide())) {
+            return deciding.isPresent() ? decideAtKey(round, planned, deciding.get(), plan) : decideAtHome(round, planned);
+        }
+        bar(round, deciding, plan);
+        abort(round, contestedKeyOf(staging));
+        return staging instanceof CommitResult.Staged ? Optional.empty() : afterRefusal(staging);
+    }
+
+    private CommitRound describe(Optional<ObjectName> deciding) {
+        List<Change> listed = changes.changes().stream()
+                .filter(change -> deciding.equals(Optional.of(change.name())) || !(change.edit() instanceof KeyEdit.None))
+                .toList();
+        CommitRound.Builder round = CommitRound.newBuilder()
+                .addAllKeys(listed.stream().map(RunCommit::planned).toList());
+        deciding.ifPresent(key -> round.setPhase(CommitRound.Phase.DIRECT)
+                .setDecidingKey(listed.stream().map(Change::name).toList().indexOf(key))
+                .setEnding(ending)
+                .setIsAnsweredAtWrite(!needsRows() && attempt.waitingClient().isPresent()));
+        return round.build();
+    }
+
+    private void bar(Round round, Optional<ObjectName> deciding, Verdict plan) {
+        deciding.ifPresent(key -> store.commits().settle(round, key, plan.getMark(), whileHeard()));
+    }
+
+    private Optional<CommitOutcome> decideAtHome(Round round, CommitRound planned) throws HomeUnreachable {
+        Verdict decided = steps.homes().decide(round, ending);
+        if (decided.getGranted()) {
+            return finish(round, planned, versionsOf(decided.getAppliedList()));
+        }
+        drop(round);
+        return decided.hasEntry() ? Optional.of(HomeSteps.conclusionOf(decided)) : Optional.empty();
+    }
+
+    private Optional<CommitOutcome> decideAtKey(Round round, CommitRound planned, ObjectName deciding, Verdict plan)
+            throws HomeUnreachable {
         CommitResult result;
         try {
-            result = decideAtKey(round, deciding, plan);
+            result = changes.inLine().isPresent()
+                    ? prepared.commitInLine(round, plan.getMark(), eachWhileHeard())
+                    : prepared.commitOne(round, plan.getMark(), eachWhileHeard());
         } catch (StoreException.DiskFull full) {
             var written = store.commits().settleRound(round, deciding, prepared.names(), plan.getMark(), deadline());
             if (written.isEmpty()) {
@@ -184,7 +222,7 @@ record RunCommit(
             }
             result = new CommitResult.Applied(written.get());
         } catch (StoreException silence) {
-            if (direct.getIsAnsweredAtWrite()) {
+            if (planned.getIsAnsweredAtWrite()) {
                 new EarlyAnswers(steps.homes(), clock).renounce(attempt.number(), round.number());
             }
             throw silence;
@@ -195,36 +233,14 @@ record RunCommit(
         }
         // A write that made no version is left to home, which knows what that means.
         WriteResult.Written write = writes.get(deciding);
-        if (!direct.getIsAnsweredAtWrite() || write == null || write.version() == 0) {
-            return finish(round, direct, writes);
+        if (!planned.getIsAnsweredAtWrite() || write == null || write.version() == 0) {
+            return finish(round, planned, writes);
         }
         attempt.waitingClient()
                 .orElseThrow()
-                .accept(EarlyAnswers.outcomeOf(attempt.number(), attempt.request(), plan, direct, write));
-        steps.finishAnswered(round, direct, writes);
+                .accept(EarlyAnswers.outcomeOf(attempt.number(), attempt.request(), plan, planned, write));
+        steps.finishAnswered(round, planned, writes);
         return Optional.of(new CommitOutcome.Ended(Optional.empty()));
-    }
-
-    /** Unless it has applied the deciding write, that write is barred when this returns. */
-    private CommitResult decideAtKey(Round round, ObjectName deciding, Verdict plan) throws HomeUnreachable {
-        CommitResult staging;
-        try {
-            staging = changes.changes().size() == 1
-                    ? new CommitResult.Staged()
-                    : prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
-        } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
-            // Otherwise home could neither fail the invocation nor run it again until the silent shard returns.
-            var _ = store.commits().settle(round, deciding, plan.getMark(), whileHeard());
-            abort(round, Optional.empty());
-            throw silence;
-        }
-        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeToDecide())) {
-            return changes.inLine().isPresent()
-                    ? prepared.commitInLine(round, plan.getMark(), eachWhileHeard())
-                    : prepared.commitOne(round, plan.getMark(), eachWhileHeard());
-        }
-        var _ = store.commits().settle(round, deciding, plan.getMark(), whileHeard());
-        return staging instanceof CommitResult.Staged ? new CommitResult.Barred() : staging;
     }
 
     /** Home's own keys are staged with the plan, if there are keys to stage. */
@@ -248,46 +264,6 @@ record RunCommit(
 
     private static Optional<ByteString> answerOfHome(Verdict plan) {
         return plan.hasStoreAnswer() ? Optional.of(plan.getStoreAnswer()) : Optional.empty();
-    }
-
-    private Optional<CommitOutcome> tryStagedRound() throws HomeUnreachable {
-        requireTimeToPlan();
-        CommitRound open = CommitRound.newBuilder()
-                .addAllKeys(changes.changes().stream()
-                        .filter(change -> !(change.edit() instanceof KeyEdit.None))
-                        .map(RunCommit::planned)
-                        .toList())
-                .build();
-        Verdict plan = plan(open);
-        if (!plan.getGranted()) {
-            return Optional.of(HomeSteps.conclusionOf(plan));
-        }
-        Round round = roundOf(plan);
-        CommitResult result = stage(round, plan);
-        if (!(result instanceof CommitResult.Staged)) {
-            abort(round, contestedKeyOf(result));
-            return afterRefusal(result);
-        }
-        if (!hasTimeToDecide()) {
-            abort(round, Optional.empty());
-            return Optional.empty();
-        }
-        Verdict decided = steps.homes().decide(round, ending);
-        if (decided.getGranted()) {
-            return finish(round, open, versionsOf(decided.getAppliedList()));
-        }
-        drop(round);
-        return decided.hasEntry() ? Optional.of(HomeSteps.conclusionOf(decided)) : Optional.empty();
-    }
-
-    private CommitResult stage(Round round, Verdict plan) throws HomeUnreachable {
-        try {
-
-            return prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
-        } catch (StoreException failure) {
-            abort(round, Optional.empty());
-            throw failure;
-        }
     }
 
     private static Map<ObjectName, WriteResult.Written> versionsOf(List<AppliedWrite> writes) {
@@ -378,8 +354,9 @@ record RunCommit(
                 .build();
     }
 
-    private Round roundOf(Verdict plan) {
-        return attempt.number().round(plan.getRound(), attempt.request());
+    private Round roundOf(Verdict plan, Optional<ObjectName> deciding) {
+        Round round = attempt.number().round(plan.getRound(), attempt.request());
+        return deciding.map(round::decidedBy).orElse(round);
     }
 
     private KeyHash home() {
