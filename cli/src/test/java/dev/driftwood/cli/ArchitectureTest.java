@@ -83,6 +83,15 @@ class ArchitectureTest {
     }
 
     @Test
+    void theEffectHandlerKnowsNoFeatureThatWrapsIt() {
+        for (String core : List.of("attempt", "commit", "placement")) {
+            for (String feature : List.of("rendition", "trigger", "notice")) {
+                forbid(packageOf("invocation." + core), packageOf("invocation." + feature));
+            }
+        }
+    }
+
+    @Test
     void classesAreNamedForWhatTheyDo() {
         noClasses().should().haveNameMatching(".*(Utils?|Manager|Helper)").check(PRODUCT);
     }

@@ -7,7 +7,6 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.attempt.AttemptCommitter;
-import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.RenditionDependencies;
@@ -51,10 +50,12 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
 import dev.driftwood.invocation.placement.PlacementPolicy;
-import dev.driftwood.invocation.placement.RenditionLoadView;
 import dev.driftwood.invocation.placement.SwitchablePlacement;
+import dev.driftwood.invocation.rendition.CapturedOutputs;
 import dev.driftwood.invocation.rendition.OpenedRenditions;
 import dev.driftwood.invocation.rendition.Renderer;
+import dev.driftwood.invocation.rendition.RenditionFeature;
+import dev.driftwood.invocation.rendition.RenditionLoadView;
 import dev.driftwood.invocation.rendition.RenditionOutputTransfer;
 import dev.driftwood.invocation.rendition.Renditions;
 import dev.driftwood.invocation.reuse.PrefixSharing;
@@ -235,8 +236,7 @@ public final class InvocationService implements AutoCloseable {
                 new AttemptCommitter(coordinator, store),
                 new Forks(tasks),
                 reuse,
-                new CapturedOutputs(drafts, cluster.secret()),
-                opened);
+                new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store));
         attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),

@@ -464,15 +464,15 @@ public final class Attempt implements CommittingAttempt {
     }
 
     /** How far it has got with its rendition, if its request has a capture, and what the renditions that it has opened depend on. */
-    CaptureProgress capture() {
+    public CaptureProgress capture() {
         return capture;
     }
 
-    void captured(CaptureProgress progress) {
+    public void captured(CaptureProgress progress) {
         capture = progress;
     }
 
-    void dependOn(CaptureProgress more) {
+    public void dependOn(CaptureProgress more) {
         capture = RenditionDependencies.merge(capture, more);
     }
 
@@ -485,7 +485,7 @@ public final class Attempt implements CommittingAttempt {
         earlierOutputs = outputs;
     }
 
-    Overlay overlay() {
+    public Overlay overlay() {
         return overlay;
     }
 
@@ -493,7 +493,7 @@ public final class Attempt implements CommittingAttempt {
         return turns;
     }
 
-    Ending ending(Outcome outcome) {
+    public Ending ending(Outcome outcome) {
         Ending.Builder ending = Ending.newBuilder()
                 .setLog(tail(outcome.stderr(), MAX_LOG_CHARS))
                 .addAllTrace(journey.trace())

@@ -5,7 +5,7 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 
 /** Answers the effects of one attempt on this node. Each feature is one of these, wrapped around the next. */
-interface EffectAnswerer {
+public interface EffectAnswerer {
     /** @param buffer holds the bytes of a read until the function has taken them */
     EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException;

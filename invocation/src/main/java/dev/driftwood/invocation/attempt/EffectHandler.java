@@ -38,8 +38,7 @@ public record EffectHandler(
         AttemptCommitter committer,
         Forks forks,
         SharedRunListener followers,
-        CapturedOutputs outputs,
-        RenditionSource renditions) {
+        Feature feature) {
     private static final Logger log = LoggerFactory.getLogger(EffectHandler.class);
 
     /** Returns how the function ended, or nothing if it has gone on to another node. */
@@ -66,7 +65,7 @@ public record EffectHandler(
         Step last = memory.payFor(step);
         memory.refuseIfShort();
         Step.Finished end = attempt.requireFinished(last);
-        outputs.complete(attempt, end.outcome());
+        feature.ended(attempt, end.outcome());
         return Optional.of(end);
     }
 
@@ -87,11 +86,7 @@ public record EffectHandler(
         Grants grants = Grants.of(attempt.request().getCode());
         EffectAnswerer objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
         EffectAnswerer effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, store, objects));
-        return new RenditionOpeningEffects(
-                attempt,
-                renditions,
-                store,
-                attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects);
+        return feature.effects(attempt, effects);
     }
 
     private boolean ships(Attempt attempt, Effect effect, Continuation rest) {
@@ -167,15 +162,9 @@ public record EffectHandler(
     /** Runs the function from its beginning until its first effect. */
     public Step start(Attempt attempt, LoadedFunction function, RunSupervisor supervisor) {
         Request request = attempt.request();
-        RunInputs inputs = request.hasCapture()
-                ? outputs.repeatableInputs(request)
-                : attempt.inputs(attempt.workLed().isPresent());
-        return turn(
-                attempt,
-                () -> function.start(
-                        inputs.reusing(renditions.mayReuse(request)),
-                        Functions.limitsOf(request.getCode()),
-                        supervisor));
+        RunInputs inputs =
+                feature.inputs(attempt, attempt.inputs(attempt.workLed().isPresent()));
+        return turn(attempt, () -> function.start(inputs, Functions.limitsOf(request.getCode()), supervisor));
     }
 
     /** Runs guest code until its next step. */

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * objects that it may read, and the buckets and folders that lead to any of its grants. A program can therefore walk from
  * the root down to its files, and learns nothing of their neighbours.
  */
-record FolderListing(Grants grants, KeyListing store) {
+public record FolderListing(Grants grants, KeyListing store) {
 
     EffectAnswer answer(Effect.List list) {
         String prefix = list.prefix();
@@ -43,7 +43,7 @@ record FolderListing(Grants grants, KeyListing store) {
      * The further listings that one with wider grants needs to learn all that a folder shows under narrower ones. Its own page of
      * the folder may be full of other names.
      */
-    static List<Effect.List> partsOf(Effect.List list, Grants narrower, Grants wider) {
+    public static List<Effect.List> partsOf(Effect.List list, Grants narrower, Grants wider) {
         if (!list.asFolder() || list.prefix().isEmpty() || list.asksOnlyForItsBucket()) {
             return List.of();
         }

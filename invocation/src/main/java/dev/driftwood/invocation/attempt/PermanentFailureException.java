@@ -6,12 +6,12 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.store.object.StoreException;
 
 /** No other attempt would do better, so the invocation should fail now. */
-final class PermanentFailureException extends Exception {
+public final class PermanentFailureException extends Exception {
     private static final String SLOW_ENGINE = "slow_engine";
 
     private final Fault fault;
 
-    PermanentFailureException(Fault fault) {
+    public PermanentFailureException(Fault fault) {
         super(fault.getMessage(), null, false, false);
         this.fault = fault;
     }
@@ -24,7 +24,7 @@ final class PermanentFailureException extends Exception {
         return outcome instanceof Outcome.Failed failed && failed.code().equals(Outcome.Failed.CPU_LIMIT);
     }
 
-    static boolean isForLackOfCpu(Fault fault) {
+    public static boolean isForLackOfCpu(Fault fault) {
         return fault.getCode().equals(Outcome.Failed.CPU_LIMIT)
                 || fault.getCode().equals(SLOW_ENGINE);
     }
@@ -52,7 +52,7 @@ final class PermanentFailureException extends Exception {
         return of("disk_full", String.valueOf(full.getMessage()));
     }
 
-    static PermanentFailureException undelivered() {
+    public static PermanentFailureException undelivered() {
         return of("rendition_undelivered", "the node that asked for the rendition did not take it");
     }
 

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Holds the bytes of one read, off the heap and within the budget, until the function has taken them. */
-final class ReadBuffer implements AutoCloseable {
+public final class ReadBuffer implements AutoCloseable {
     private final Budget memory;
     private final Attempt attempt;
     private final List<Budget.Lease> leases = new ArrayList<>();
@@ -21,7 +21,7 @@ final class ReadBuffer implements AutoCloseable {
         this.attempt = attempt;
     }
 
-    ByteBuffer take(int bytes, Deadline deadline) throws SupersededException {
+    public ByteBuffer take(int bytes, Deadline deadline) throws SupersededException {
         leases.add(memory.tryTake(bytes)
                 .or(() -> memory.take(bytes, deadline))
                 .orElseThrow(

@@ -55,7 +55,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
                         Grants.of(attempt.request().getCode()));
     }
 
-    static void note(Attempt attempt, Effect question, EffectAnswer answer) {
+    public static void note(Attempt attempt, Effect question, EffectAnswer answer) {
         Dependency.Builder dependency = Dependency.newBuilder().setAnswerDigest(digestOf(answer));
         if (question instanceof Effect.List(var prefix, var after, int limit, boolean asFolder)) {
             dependency
@@ -73,7 +73,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     }
 
     /** @param code absent if there is no such function, or the caller may not invoke it */
-    static Dependency onFunction(String name, Optional<Code> code) {
+    public static Dependency onFunction(String name, Optional<Code> code) {
         ByteString deployed = code.map(
                         found -> found.toBuilder().clearVersion().build().toByteString())
                 .orElse(ByteString.EMPTY);
@@ -114,7 +114,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     }
 
     /** For a dependency that is not on a function. */
-    static Effect questionOf(Dependency dependency) {
+    public static Effect questionOf(Dependency dependency) {
         Dependency.Listing listing = dependency.getListing();
         return dependency.hasListing()
                 ? new Effect.List(listing.getPrefix(), listing.getAfter(), listing.getLimit(), listing.getAsFolder())
@@ -122,7 +122,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     }
 
     /** A dependency of a function that was deployed with these grants, as its opener keeps it. They decide what a folder shows. */
-    static Dependency shownWithin(Dependency dependency, Grants deployed) {
+    public static Dependency shownWithin(Dependency dependency, Grants deployed) {
         if (!dependency.getListing().getAsFolder() || deployed.equals(Grants.ALL)) {
             return dependency;
         }
@@ -134,7 +134,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     }
 
     /** The grants under which its question is asked, if the outermost function has these. */
-    static Grants grantsBehind(Dependency dependency, Grants outermost) {
+    public static Grants grantsBehind(Dependency dependency, Grants outermost) {
         Dependency.Listing listing = dependency.getListing();
         return listing.hasShownWithin()
                 ? new Grants(listing.getShownWithin().getReadList(), List.of()).within(outermost)
@@ -154,7 +154,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     }
 
     /** Cached renditions hold these digests, so a change here computes them all again. */
-    static ByteString digestOf(EffectAnswer answer) {
+    public static ByteString digestOf(EffectAnswer answer) {
         var recorded = RecordedAnswer.newBuilder();
         switch (answer) {
             case EffectAnswer.Found(long version, long size, long modifiedMillis) ->

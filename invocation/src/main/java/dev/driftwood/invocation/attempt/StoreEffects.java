@@ -368,7 +368,7 @@ public final class StoreEffects {
         return new EffectAnswer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
 
-    static Deadline patience(long bytes) {
+    public static Deadline patience(long bytes) {
         return Deadline.after(PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_A_SECOND));
     }
 }

@@ -80,7 +80,8 @@ record RunCommit(
         deciding.ifPresent(prepared::leaveUnstaged);
         while (true) {
             Optional<Command.End> end = deciding.isPresent() ? Optional.empty() : inOneEntry();
-            Optional<CommitOutcome> decision = end.isPresent() ? tryOneEntry(end.get()) : tryRound(deciding.or(this::onlyKey));
+            Optional<CommitOutcome> decision =
+                    end.isPresent() ? tryOneEntry(end.get()) : tryRound(deciding.or(this::onlyKey));
             if (decision.isPresent()) {
                 return decision.get();
             }
@@ -174,7 +175,9 @@ record RunCommit(
             throw failure;
         }
         if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeToDecide())) {
-            return deciding.isPresent() ? decideAtKey(round, planned, deciding.get(), plan) : decideAtHome(round, planned);
+            return deciding.isPresent()
+                    ? decideAtKey(round, planned, deciding.get(), plan)
+                    : decideAtHome(round, planned);
         }
         bar(round, deciding, plan);
         abort(round, contestedKeyOf(staging));
@@ -183,7 +186,8 @@ record RunCommit(
 
     private CommitRound describe(Optional<ObjectName> deciding) {
         List<Change> listed = changes.changes().stream()
-                .filter(change -> deciding.equals(Optional.of(change.name())) || !(change.edit() instanceof KeyEdit.None))
+                .filter(change ->
+                        deciding.equals(Optional.of(change.name())) || !(change.edit() instanceof KeyEdit.None))
                 .toList();
         CommitRound.Builder round = CommitRound.newBuilder()
                 .addAllKeys(listed.stream().map(RunCommit::planned).toList());

@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.rendition;
 
 import dev.driftwood.continuation.Outcome.Failed;
-import dev.driftwood.invocation.attempt.RenditionSource;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.Code;

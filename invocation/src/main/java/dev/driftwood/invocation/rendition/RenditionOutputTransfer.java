@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.RunSupervisor;
-import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.wire.CaptureDelivery;
 import dev.driftwood.invocation.wire.CaptureFailure;
 import dev.driftwood.invocation.wire.CaptureProgress;

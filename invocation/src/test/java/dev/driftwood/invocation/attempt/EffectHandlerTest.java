@@ -47,7 +47,7 @@ class EffectHandlerTest {
                 new CommitCoordinator(cluster.homes, gateway, objects, breaker, cluster.clock, () -> 1, Runnable::run),
                 store);
         var handler = new EffectHandler(
-                fake(Placement.class, (_, _, _) -> null), null, null, store, committer, null, null, null, null);
+                fake(Placement.class, (_, _, _) -> null), null, null, store, committer, null, null, Feature.NONE);
         var listing = new Step.Yielded(
                 new Effect.List("box/", "", 1),
                 fake(Continuation.class, (_, method, _) -> method.getReturnType() == long.class ? (Object) 0L : null));

@@ -81,7 +81,7 @@ class ForkJoinTest {
         assertThat(runsOfAHundredTasks(false)).isEqualTo(100);
     }
 
-    /** Each task picks a rendition's source as {@link RenditionOpeningEffects} does. */
+    /** Each task picks a rendition's source as {@code RenditionOpeningEffects} does. */
     @Test
     void aTaskTakesItsParentsVersionOfASourceThatHasChangedSince() throws Exception {
         Attempt parent = newParent();

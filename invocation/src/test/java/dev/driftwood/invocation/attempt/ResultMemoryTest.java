@@ -113,7 +113,7 @@ class ResultMemoryTest {
 
     @SuppressWarnings("NullAway") // A turn needs only the executor.
     private static Step turn(Attempt attempt, Step step) {
-        return new EffectHandler(null, null, (_, guest) -> guest.get(), null, null, null, null, null, null)
+        return new EffectHandler(null, null, (_, guest) -> guest.get(), null, null, null, null, null)
                 .turn(attempt, () -> step);
     }
 

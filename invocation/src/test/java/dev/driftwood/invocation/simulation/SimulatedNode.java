@@ -10,8 +10,8 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.SimulatedGateway;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.AttemptCommitter;
-import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.attempt.EffectHandler;
+import dev.driftwood.invocation.attempt.Feature;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.commit.CommitCoordinator;
@@ -46,7 +46,6 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -76,7 +75,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private static final int MAX_NAPS = 70;
     private static final List<Duration> WAITS =
             List.of(Duration.ZERO, Duration.ofSeconds(1), InvocationDeadline.PROMISED_ANSWER);
-    private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
     final EarlyRunKeeper keeper;
@@ -144,8 +142,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 new AttemptCommitter(coordinator, effects),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
-                new CapturedOutputs((_, _) -> false, SECRET),
-                new NoRenditions());
+                Feature.NONE);
         Instant bootedAt = world.bootedAt;
         surroundings = new InvocationRecovery.Surroundings(
                 homes,

@@ -36,7 +36,7 @@ final class Tripwire implements AutoCloseable {
     enum Step {
         AFTER_ACCEPTANCE("host.AttemptExecutor", "start"),
         /** The rendition is made, and its opener has yet to take over what that read. */
-        AFTER_OPENING_A_RENDITION("attempt.RenditionOpeningEffects", "adopt"),
+        AFTER_OPENING_A_RENDITION("rendition.RenditionOpeningEffects", "adopt"),
         /** It has written, but only to its overlay. */
         BEFORE_THE_COMMIT("attempt.AttemptCommitter", "commit"),
         /** Only a commit that has a key away from its home has a plan. */

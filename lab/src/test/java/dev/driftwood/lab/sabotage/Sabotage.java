@@ -179,9 +179,9 @@ public final class Sabotage {
                             .areturn();
                 }));
             case "forget-what-a-rendition-read" ->
-                List.of(replace(INVOCATION + "attempt/RenditionOpeningEffects", "dependOn", CodeBuilder::return_));
+                List.of(replace(INVOCATION + "rendition/RenditionOpeningEffects", "dependOn", CodeBuilder::return_));
             case "open-beyond-the-callers-rights" ->
-                List.of(skipCalls(INVOCATION + "attempt/RenditionOpeningEffects", "open", "within"));
+                List.of(skipCalls(INVOCATION + "rendition/RenditionOpeningEffects", "open", "within"));
             case "take-state-without-its-hash" ->
                 List.of(replace(CONSENSUS + "replica/ReceivedFiles", "keepIfItIs", Sabotage::returnTrue));
             default -> throw new IllegalArgumentException("Choose one of " + BREAKAGES + ", not " + breakage);

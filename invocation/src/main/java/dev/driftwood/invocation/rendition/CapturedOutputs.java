@@ -1,4 +1,4 @@
-package dev.driftwood.invocation.attempt;
+package dev.driftwood.invocation.rendition;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Condition;
@@ -7,6 +7,8 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RandomSeed;
 import dev.driftwood.continuation.RunInputs;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.PermanentFailureException;
 import dev.driftwood.invocation.wire.CaptureDelivery;
 import dev.driftwood.invocation.wire.CaptureFailure;
 import dev.driftwood.invocation.wire.CaptureProgress;

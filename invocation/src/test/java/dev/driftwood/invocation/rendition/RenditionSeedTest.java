@@ -1,4 +1,4 @@
-package dev.driftwood.invocation.attempt;
+package dev.driftwood.invocation.rendition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,14 @@
-package dev.driftwood.invocation.attempt;
+package dev.driftwood.invocation.rendition;
 
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.EffectAnswerer;
+import dev.driftwood.invocation.attempt.PermanentFailureException;
+import dev.driftwood.invocation.attempt.ReadBuffer;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
+import dev.driftwood.invocation.attempt.SupersededException;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.wire.OutputCapture;
 

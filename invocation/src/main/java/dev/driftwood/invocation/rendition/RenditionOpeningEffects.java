@@ -1,9 +1,17 @@
-package dev.driftwood.invocation.attempt;
+package dev.driftwood.invocation.rendition;
 
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.overlay.Overlay;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.EffectAnswerer;
+import dev.driftwood.invocation.attempt.FolderListing;
+import dev.driftwood.invocation.attempt.PermanentFailureException;
+import dev.driftwood.invocation.attempt.ReadBuffer;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
+import dev.driftwood.invocation.attempt.StoreEffects;
+import dev.driftwood.invocation.attempt.SupersededException;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.CaptureProgress;

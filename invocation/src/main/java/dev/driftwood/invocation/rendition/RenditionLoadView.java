@@ -1,8 +1,11 @@
-package dev.driftwood.invocation.placement;
+package dev.driftwood.invocation.rendition;
 
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.invocation.placement.ClusterLoadView;
 import dev.driftwood.invocation.placement.ClusterLoadView.Candidate;
 import dev.driftwood.invocation.placement.ClusterLoadView.Offer;
+import dev.driftwood.invocation.placement.LegForecast;
+import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.net.identity.NodeId;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,4 +1,4 @@
-package dev.driftwood.invocation.attempt;
+package dev.driftwood.invocation.rendition;
 
 import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.CaptureFailure;
