@@ -237,6 +237,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3620](3620-calls-that-only-wait-filled-the-bound.md) | Calls that only waited filled the bound | |
 | [3770](3770-shards-split-by-size-and-load.md) | Shards split by their size and their load | |
 | [3771](3771-a-sweep-remembers-which-shards-have-answered.md) | A sweep remembers which shards have answered | |
+| [3772](3772-what-a-node-keeps-for-each-peer-and-shard.md) | What a node keeps for each peer and each shard | |
 | [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work, which is not in the product yet | |
 
 ## Clients, the network and the JVM

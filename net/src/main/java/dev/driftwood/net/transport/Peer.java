@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
     static final int IDLE_SWEEPS = 3;
 
+    /** So few continuations between two sweeps hold nothing up, and are not worth a connection and its handshake. */
+    static final int RARE_CONTINUATIONS = 32;
+
     /** Where to dial, and who must answer there, if it matters. */
     record Route(Address address, @Nullable NodeId node) {
         @Override
@@ -43,6 +46,7 @@ final class Peer {
     private final Sockets sockets;
     private final Map<TrafficClass, Dial> dials = new EnumMap<>(TrafficClass.class);
     private final Map<TrafficClass, Integer> idleSweeps = new EnumMap<>(TrafficClass.class);
+    private int continuationsSinceSweep;
     private volatile @Nullable NodeId lastAnswerer;
     private volatile boolean hasFailed;
 
@@ -63,6 +67,15 @@ final class Peer {
             Thread.currentThread().interrupt();
             throw unreachable("interrupted");
         }
+    }
+
+    /** Counts a continuation, and says on which lane's connection it should travel. */
+    synchronized TrafficClass carrierOfContinuation() {
+        return ++continuationsSinceSweep <= RARE_CONTINUATIONS
+                        && openConnection(TrafficClass.CONTINUATION).isEmpty()
+                        && openConnection(TrafficClass.CONTROL).isPresent()
+                ? TrafficClass.CONTROL
+                : TrafficClass.CONTINUATION;
     }
 
     synchronized Optional<ClientConnection> openConnection(TrafficClass lane) {
@@ -128,6 +141,7 @@ final class Peer {
      * cluster most pairs of nodes talk all the time, but seldom move bytes.
      */
     synchronized boolean sweep() {
+        continuationsSinceSweep = 0;
         for (TrafficClass lane : List.copyOf(idleSweeps.keySet())) {
             Optional<ClientConnection> open = openConnection(lane);
             if (idleSweeps.merge(lane, 1, Integer::sum) > IDLE_SWEEPS

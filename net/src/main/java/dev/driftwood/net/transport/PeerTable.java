@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -56,6 +57,10 @@ final class PeerTable {
     private final Consumer<NodeId> sendHeartbeat;
     private final List<Consumer<NodeId>> lateListeners = new CopyOnWriteArrayList<>();
     private final Map<NodeId, Row> rows = new ConcurrentHashMap<>();
+
+    /** The rows whose peers owe an answer, are in trouble or are watched. A tick looks at no other. */
+    private final Set<Row> attended = ConcurrentHashMap.newKeySet();
+
     private volatile long now;
     private volatile long anyHeardAt;
     private volatile long cutOffAt = NEVER;
@@ -81,15 +86,13 @@ final class PeerTable {
     PeerState watch(NodeId peer) {
         Row row = rowOf(peer);
         row.watchedAt = now;
+        row.attend();
         return row.state();
     }
 
     /** The peers that are unresponsive, or report any trouble. */
     List<NodeId> inTrouble() {
-        return rows.values().stream()
-                .filter(Row::isInTrouble)
-                .map(row -> row.peer)
-                .toList();
+        return attended.stream().filter(Row::isInTrouble).map(row -> row.peer).toList();
     }
 
     /** Whether this node has lately been cut off: several peers fell silent together, and nobody else was heard either. */
@@ -144,10 +147,13 @@ final class PeerTable {
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void tick() {
         now++;
-        rows.values().removeIf(row -> now - row.usedAt > ROW_LIFE);
+        if (now % ROW_LIFE == 0) {
+            rows.values().removeIf(Row::isForgotten);
+        }
+        attended.stream().filter(Row::isForgotten).forEach(this::forget);
         int fallenSilent = 0;
         boolean isNews = false;
-        for (Row row : rows.values()) {
+        for (Row row : attended) {
             long silence = row.silenceSince(anyHeardAt);
             fallenSilent += silence >= CUT_OFF ? 1 : 0;
             isNews |= silence == CUT_OFF;
@@ -157,6 +163,7 @@ final class PeerTable {
             if (row.takeHeartbeatIfDue()) {
                 sendHeartbeat.accept(row.peer);
             }
+            row.leaveIfWell();
         }
         if (isNews && fallenSilent > 1) {
             if (!wasCutOff()) {
@@ -164,6 +171,15 @@ final class PeerTable {
             }
             cutOffAt = now;
         }
+    }
+
+    private void forget(Row row) {
+        rows.remove(row.peer, row);
+        attended.remove(row);
+    }
+
+    int attendedRows() {
+        return attended.size();
     }
 
     private Row rowOf(NodeId peer) {
@@ -195,6 +211,7 @@ final class PeerTable {
         private volatile long watchedAt = NEVER;
         private volatile long usedAt = now;
         private volatile long heartbeatAt = NEVER;
+        private volatile boolean isAttended;
 
         Row(NodeId peer) {
             this.peer = peer;
@@ -221,6 +238,7 @@ final class PeerTable {
                             usedAt = heartbeatAt == now ? usedAt : now;
                         }
                         debt = more;
+                        attend();
                     }
                 }
             }
@@ -242,6 +260,32 @@ final class PeerTable {
             if (latest.head().getSlowSyncMillis() > 0) {
                 slowDiskAt = now;
             }
+            if (!isAttended && isInTrouble()) {
+                attend();
+            }
+        }
+
+        /** Call it after the change that is its reason, which {@link #leaveIfWell} then either sees or is followed by. */
+        void attend() {
+            if (!isAttended) {
+                synchronized (this) {
+                    isAttended = true;
+                    attended.add(this);
+                }
+            }
+        }
+
+        synchronized void leaveIfWell() {
+            isAttended = false;
+            if (debt != Debt.NONE || now - watchedAt <= HEARTBEAT_INTERVAL || isInTrouble()) {
+                isAttended = true;
+            } else {
+                attended.remove(this);
+            }
+        }
+
+        boolean isForgotten() {
+            return now - usedAt > ROW_LIFE;
         }
 
         boolean isInTrouble() {

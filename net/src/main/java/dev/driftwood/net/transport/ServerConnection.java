@@ -87,6 +87,8 @@ final class ServerConnection extends PeerConnection {
 
     @Override
     void onPing() {
+        // Only a heartbeat opens a connection without a request.
+        markAs(TrafficClass.CONTROL);
         if (channel.isWritable()) {
             signal(0, head(NO_WAIT_FOR_A_THREAD).build());
         }

@@ -38,6 +38,7 @@ import java.util.stream.Collectors;
  *   <li>Requests are admitted against their lane's budget, and refused as busy beyond it. A reply is as large as its
  *       caller asked for, so the caller budgets for it.
  *   <li>A lane's connection opens on first use and closes after a minute without any, so an idle cluster has no mesh.
+ *       Rare continuations share that of small requests, which spares most pairs of a large cluster one.
  * </ul>
  */
 public final class Transport implements AutoCloseable {
@@ -159,9 +160,9 @@ public final class Transport implements AutoCloseable {
         if (node.equals(self())) {
             var _ = call(node, rpc, request, deadline);
         } else {
-            peerAt(requireRouteTo(node), rpc.lane())
-                    .connection(rpc.lane(), deadline)
-                    .tell(rpc, request, deadline);
+            Route route = requireRouteTo(node);
+            TrafficClass lane = carrierOf(rpc, route);
+            peerAt(route, lane).connection(lane, deadline).tell(rpc, request, deadline);
         }
     }
 
@@ -365,16 +366,17 @@ public final class Transport implements AutoCloseable {
         if (closed || deadline.hasPassed()) {
             throw new CallFailed.NotSent(closed ? "this node is closing" : "no time is left for " + rpc.name());
         }
-        return peerAt(route, rpc.lane()).connection(rpc.lane(), patience).call(rpc, request, patience, deadline);
+        TrafficClass lane = carrierOf(rpc, route);
+        return peerAt(route, lane).connection(lane, patience).call(rpc, request, patience, deadline);
     }
 
     private <Q extends MessageLite, R extends MessageLite> Optional<CompletableFuture<R>> tryCallAlong(
             Route route, Rpc<Q, R> rpc, Q request, Deadline deadline) {
-        return self().equals(route.node()) || deadline.hasPassed()
-                ? Optional.empty()
-                : peerAt(route, rpc.lane())
-                        .openConnection(rpc.lane())
-                        .flatMap(open -> open.tryCall(rpc, request, deadline));
+        if (self().equals(route.node()) || deadline.hasPassed()) {
+            return Optional.empty();
+        }
+        TrafficClass lane = carrierOf(rpc, route);
+        return peerAt(route, lane).openConnection(lane).flatMap(open -> open.tryCall(rpc, request, deadline));
     }
 
     private static <R> CompletableFuture<R> onItsOwnThread(Callable<R> call) {
@@ -395,6 +397,11 @@ public final class Transport implements AutoCloseable {
 
     private void sendHeartbeat(NodeId node) {
         routeTo(node).ifPresent(route -> peerAt(route, TrafficClass.CONTROL).sendHeartbeat());
+    }
+
+    private TrafficClass carrierOf(Rpc<?, ?> rpc, Route route) {
+        Peer peer = rpc.lane() == TrafficClass.CONTINUATION ? peers.get(route) : null;
+        return peer == null ? rpc.lane() : peer.carrierOfContinuation();
     }
 
     private Peer peerAt(Route route, TrafficClass lane) {

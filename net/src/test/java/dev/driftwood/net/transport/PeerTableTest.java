@@ -103,6 +103,25 @@ class PeerTableTest {
     }
 
     @Test
+    void amongThousandsOfPeersATickLooksOnlyAtThoseThatOweOrAreInTrouble() {
+        for (int number = 0; number < 2000; number++) {
+            var peer = new NodeId("n" + number, number);
+            table.expectAnswer(peer);
+            table.reported(peer, WELL);
+        }
+        table.reported(OTHER, WELL);
+        table.expectAnswer(ONE);
+        pass(PeerTable.TICK);
+        assertThat(table.attendedRows()).isOne();
+
+        table.reported(OTHER, WELL.toBuilder().setCondition(Condition.AVOID).build());
+        assertThat(table.inTrouble()).containsExactly(OTHER);
+
+        pass(Duration.ofMinutes(3));
+        assertThat(table.attendedRows()).isZero();
+    }
+
+    @Test
     void aPeerThatIsAvoidedCanStillSayThatItIsWellAgain() {
         answers.put(ONE, WELL.toBuilder().setCondition(Condition.AVOID).build());
         sendHeartbeat(ONE);

@@ -163,6 +163,27 @@ class TransportTest {
     }
 
     @Test
+    void continuationsGetTheirOwnConnectionOnlyOnceTheyAreFrequent() throws Exception {
+        var ship = rpc("ship", TrafficClass.CONTINUATION);
+        client.serve(ship, (request, _) -> request);
+        var connections = serverMeters.get("driftwood.transport.connections").gauge();
+        server.call(client.self(), ECHO, HELLO, soon());
+
+        for (int sweep = 0; sweep < 3; sweep++) {
+            server.sweep();
+            for (int i = 0; i < Peer.RARE_CONTINUATIONS; i++) {
+                assertThat(server.call(client.self(), ship, HELLO, soon())).isEqualTo(HELLO);
+            }
+        }
+        assertThat(connections.value()).isOne();
+
+        for (int i = 0; i <= Peer.RARE_CONTINUATIONS; i++) {
+            server.call(client.self(), ship, HELLO, soon());
+        }
+        assertThat(connections.value()).isEqualTo(2);
+    }
+
+    @Test
     void aNodesCallToItselfSharesNoBufferWithItsHandler() throws Exception {
         var sent = ByteBuffer.wrap(new byte[] {1});
 

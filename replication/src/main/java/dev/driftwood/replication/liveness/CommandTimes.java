@@ -1,11 +1,11 @@
 package dev.driftwood.replication.liveness;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.replication.map.GroupId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -16,6 +16,9 @@ import java.util.function.LongSupplier;
  * waits for the entry in flight and then for its own, so one answer shows only that the next will take at most twice as long.
  */
 public final class CommandTimes {
+    /** However many shards there are, a node keeps notes only on so many of those that it uses most. */
+    public static final int GROUPS_REMEMBERED = 4096;
+
     /** A stall is over when its commands end. */
     private static final long SHORT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -23,7 +26,10 @@ public final class CommandTimes {
     private static final long LONG_MEMORY_NANOS = Duration.ofSeconds(15).toNanos();
 
     private final LongSupplier nanoTime;
-    private final Map<GroupId, History> histories = new ConcurrentHashMap<>();
+    private final Cache<GroupId, History> histories = Caffeine.newBuilder()
+            .maximumSize(GROUPS_REMEMBERED)
+            .executor(Runnable::run)
+            .build();
 
     public CommandTimes(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
@@ -31,12 +37,12 @@ public final class CommandTimes {
 
     /** Call it as a command leaves for the group's leader. */
     public Sent begin(GroupId group) {
-        return histories.computeIfAbsent(group, _ -> new History()).begin();
+        return histories.get(group, _ -> new History()).begin();
     }
 
     /** @param isStillSlow whether the group's holders say that it needs a slow disk or a starved node */
     public Duration of(GroupId group, BooleanSupplier isStillSlow) {
-        History history = histories.get(group);
+        History history = histories.getIfPresent(group);
         if (history == null) {
             return Duration.ZERO;
         }

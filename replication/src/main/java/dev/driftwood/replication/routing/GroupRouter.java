@@ -1,5 +1,7 @@
 package dev.driftwood.replication.routing;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
@@ -9,6 +11,7 @@ import dev.driftwood.replication.CompletedSplit;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.QueryTarget;
+import dev.driftwood.replication.liveness.CommandTimes;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.GroupRecipient;
@@ -27,10 +30,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -67,7 +68,10 @@ public final class GroupRouter {
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final GroupRequestService own;
-    private final Map<GroupId, LeaderSearch> searches = new ConcurrentHashMap<>();
+    private final Cache<GroupId, LeaderSearch> searches = Caffeine.newBuilder()
+            .maximumSize(CommandTimes.GROUPS_REMEMBERED)
+            .executor(Runnable::run)
+            .build();
 
     public GroupRouter(ReplicaHost host, LocalReplicas replicas) {
         this.host = host;
@@ -299,6 +303,7 @@ public final class GroupRouter {
     private Optional<NodeId> findLeader(GroupId group, Deadline deadline) {
         LeaderSearch search = search(group);
         Optional<NodeId> followed = replicas.get(group).flatMap(LocalReplica::leader);
+        search.presumePreferredLeader();
         if (followed.isPresent()) {
             if (followed.get().equals(host.self())) {
                 return followed;
@@ -329,7 +334,7 @@ public final class GroupRouter {
     }
 
     private LeaderSearch search(GroupId group) {
-        return searches.computeIfAbsent(group, _ -> new LeaderSearch(host, group));
+        return searches.get(group, _ -> new LeaderSearch(host, group));
     }
 
     private static ByteString resultOf(Reply reply) throws NotApplied, OutcomeUnknown {

@@ -5,6 +5,7 @@ import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.ParallelPeerQuery;
+import dev.driftwood.net.transport.PeerState;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.ratis.ReplicaHost;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads one group. A command that is sent to a paused node is in doubt for ever, so a node is not trusted with one
- * until it has itself said that it leads. However many callers are looking, there is one search at a time.
+ * until it has itself said that it leads, or is the preferred leader and has just said that its replica has one. However many callers are looking, there is one search at a time.
  *
  * <p>A node of a large cluster looks for thousands of leaders, and most when it is slow and so doubts its peers. So the
  * first search asks only the likely leader, and no search asks a node that still owes an answer.
@@ -68,6 +69,21 @@ final class LeaderSearch {
 
     Optional<NodeId> lastKnown() {
         return Optional.ofNullable(known.get());
+    }
+
+    /** Spares the first search if it can. A preferred leader that does not lead refuses the command, and is then doubted. */
+    void presumePreferredLeader() {
+        if (isFirstSearch.get()) {
+            host.maps()
+                    .current()
+                    .group(group)
+                    .map(GroupPlacement::preferredLeader)
+                    .filter(likely -> {
+                        PeerState state = host.transport().stateOf(likely);
+                        return state.hasLeader(group.value()) && !state.isLate() && isFirstSearch.getAndSet(false);
+                    })
+                    .ifPresent(likely -> known.compareAndSet(null, likely));
+        }
     }
 
     Optional<NodeId> find(Deadline deadline) {

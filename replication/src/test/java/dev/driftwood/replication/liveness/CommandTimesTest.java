@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CommandTimesTest {
@@ -23,6 +25,18 @@ class CommandTimesTest {
         assertThat(times.of(new ShardId(2), () -> true)).isZero();
         second += 5;
         assertThat(estimate()).isZero();
+    }
+
+    @Test
+    void onlySoManyGroupsAreRemembered() {
+        List<ShardId> shards = IntStream.rangeClosed(1, 3 * CommandTimes.GROUPS_REMEMBERED)
+                .mapToObj(ShardId::new)
+                .toList();
+        shards.forEach(times::begin);
+        second++;
+
+        assertThat(shards.stream().filter(shard -> times.of(shard, () -> true).isPositive()))
+                .hasSize(CommandTimes.GROUPS_REMEMBERED);
     }
 
     @Test
