@@ -20,13 +20,19 @@ public final class GuestThread extends Thread {
     /** Half an ordinary thread's weight. With much less, clients that keep asking starve the work that they wait for. */
     private static final int NICENESS = 3;
 
+    /** A fifth of that weight. With much less, accepted work would run out of time beside callers. */
+    private static final int NICENESS_IN_BACKGROUND = 10;
+
     private static final MethodHandle NICE = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("nice"),
                     FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
 
-    private GuestThread(Runnable task, String name) {
+    private final int niceness;
+
+    private GuestThread(Runnable task, String name, int niceness) {
         super(null, task, name, STACK_BYTES);
+        this.niceness = niceness;
         setDaemon(true);
     }
 
@@ -34,7 +40,7 @@ public final class GuestThread extends Thread {
     @Override
     public void run() {
         try {
-            var _ = (int) NICE.invokeExact(NICENESS);
+            var _ = (int) NICE.invokeExact(niceness);
         } catch (Throwable e) {
             throw new LinkageError("nice", e);
         }
@@ -43,7 +49,16 @@ public final class GuestThread extends Thread {
 
     /** Makes the threads of a pool, named {@code NAME-0}, {@code NAME-1} and so on. */
     public static ThreadFactory factory(String name) {
+        return factory(name, NICENESS);
+    }
+
+    /** Its threads give way to other guests too. A thread inherits that from the one that starts it, and can never shed it. */
+    public static ThreadFactory backgroundFactory(String name) {
+        return factory(name, NICENESS_IN_BACKGROUND);
+    }
+
+    private static ThreadFactory factory(String name, int niceness) {
         var next = new AtomicInteger();
-        return task -> new GuestThread(task, name + "-" + next.getAndIncrement());
+        return task -> new GuestThread(task, name + "-" + next.getAndIncrement(), niceness);
     }
 }

@@ -189,7 +189,7 @@ public final class InvocationService implements AutoCloseable {
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
-                workers::waitFor,
+                workers,
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
@@ -325,11 +325,6 @@ public final class InvocationService implements AutoCloseable {
         tasks.startOn(host);
         measure(metrics, memory, workers);
         var _ = ticker.scheduleWithFixedDelay(this::tick, TICK.toNanos(), TICK.toNanos(), TimeUnit.NANOSECONDS);
-    }
-
-    /** Whether this node is serving calls that somebody waits for. */
-    public boolean hasCallers() {
-        return workers.hasCallers();
     }
 
     public Invocations invocations() {

@@ -74,7 +74,7 @@ class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
     private static AttemptExecutor hostThatOnlyAdmits() {
         var admission = new InvocationAdmission(
                 new AdmissionController(1, () -> Duration.ZERO, () -> 0),
-                null,
+                _ -> Duration.ZERO,
                 () -> true,
                 null,
                 new SimpleMeterRegistry());

@@ -34,6 +34,11 @@ public final class InvocationAdmission {
     /** How long a new turn would wait for one of this node's own cores. */
     public interface CoreQueues {
         Duration waitFor(boolean isShort);
+
+        /** Whether enough background work is waiting to take each core that falls idle. */
+        default boolean isBackgroundBehind() {
+            return false;
+        }
     }
 
     /** About what the platform spends on a call, on all nodes. */
@@ -50,13 +55,19 @@ public final class InvocationAdmission {
     /** A retry's ending is told to its first gateway, so here it is taken to end after this long and twice its CPU time. */
     private static final Duration TIME_TO_RETRY = Duration.ofMillis(300);
 
-    private final AdmissionController controller;
+    /** A job may ask far more of a function than its visitors do. */
+    private record Kind(String code, boolean isBackground) {
+        static Kind of(Request request) {
+            return new Kind(request.getCode().getHash(), request.getIsBackground());
+        }
+    }
 
+    private final AdmissionController controller;
     private final CoreQueues cores;
     private final BooleanSupplier hasMemory;
     private final HotObjects hotObjects;
     private final Meter.MeterProvider<Counter> refusals;
-    private final Cache<String, Duration> usualCpus = Caffeine.newBuilder()
+    private final Cache<Kind, Duration> usualCpus = Caffeine.newBuilder()
             .maximumSize(MAX_FUNCTIONS)
             .executor(Runnable::run)
             .build();
@@ -101,13 +112,13 @@ public final class InvocationAdmission {
             return refuse(hasMemory.getAsBoolean() ? "workers" : "memory");
         }
         controller.noteWaitForCore(cores.waitFor(false));
-        Duration cpu = isShared ? PLATFORM_CPU : costOf(request.getCode().getHash());
+        Duration cpu = isShared ? PLATFORM_CPU : costOf(Kind.of(request));
         return controller.admit(flowOf(request), cpu, SendId.of(request)) || refuse("share");
     }
 
     /** Likewise counts a send that has passed {@link #admitBackground}. */
     void countBackground(Request request) {
-        controller.count(AdmissionFlow.BACKGROUND, costOf(request.getCode().getHash()), SendId.of(request));
+        controller.count(AdmissionFlow.BACKGROUND, costOf(Kind.of(request)), SendId.of(request));
     }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
@@ -129,7 +140,7 @@ public final class InvocationAdmission {
 
     /** An invocation of the module with this hash that nobody waits for. */
     public boolean admitBackground(String code) {
-        return hasRoom() && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(code), TIME_TO_SEND);
+        return hasRoom() && !cores.isBackgroundBehind() && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(new Kind(code, true)), TIME_TO_SEND);
     }
 
     /** Whether this node can take an attempt that has been accepted already, by recovery or from another node. */
@@ -145,7 +156,7 @@ public final class InvocationAdmission {
     public void learnFrom(Entry ended) {
         controller.release(SendId.of(ended.getRequest()), true);
         Duration cpu = Duration.ofNanos(1000 * ended.getEnding().getCpuMicros());
-        usualCpus.asMap().merge(ended.getRequest().getCode().getHash(), cpu, InvocationAdmission::usualAfter);
+        usualCpus.asMap().merge(Kind.of(ended.getRequest()), cpu, InvocationAdmission::usualAfter);
     }
 
     private static Duration usualAfter(Duration usual, Duration last) {
@@ -155,7 +166,12 @@ public final class InvocationAdmission {
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */
     public Duration usualCpu(String code) {
-        return Objects.requireNonNullElse(usualCpus.getIfPresent(code), Duration.ZERO);
+        return Optional.ofNullable(usualCpus.getIfPresent(new Kind(code, false)))
+                .orElseGet(() -> usualCpu(new Kind(code, true)));
+    }
+
+    private Duration usualCpu(Kind kind) {
+        return Objects.requireNonNullElse(usualCpus.getIfPresent(kind), Duration.ZERO);
     }
 
     Duration schedulingDelay() {
@@ -171,8 +187,8 @@ public final class InvocationAdmission {
                 : new AdmissionFlow(Integer.toHexString(request.getFlow()), AdmissionFlow.Kind.HOT_OBJECT);
     }
 
-    private Duration costOf(String code) {
-        return PLATFORM_CPU.plus(usualCpu(code));
+    private Duration costOf(Kind kind) {
+        return PLATFORM_CPU.plus(usualCpu(kind));
     }
 
     private boolean refuse(String shortOf) {

@@ -225,7 +225,7 @@ public final class PeerLoadTable implements ClusterLoadView {
     Quote.Builder quote() {
         return Quote.newBuilder()
                 .setShortWaitMicros(cores.waitFor(true).toNanos() / 1000)
-                .setLongWaitMicros(cores.waitFor(false).toNanos() / 1000)
+                .setLongWaitMicros(cores.quotedWait().toNanos() / 1000)
                 .setNear(describe(liveness.link(true)))
                 .setFar(describe(liveness.link(false)));
     }

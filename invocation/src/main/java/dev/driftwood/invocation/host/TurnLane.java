@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 import java.util.function.LongUnaryOperator;
 
 /** The turns of one expected length that wait for a core or have one. The lock of their {@link WorkerPool} guards it. */
@@ -17,6 +18,7 @@ final class TurnLane {
     /** Calls that reach a queue a little out of order are no reason to share a core. */
     private static final Duration FAR_MORE_URGENT = Duration.ofMillis(400);
 
+    final Executor threads;
     final int maxRunning;
     final long tenureNanos;
     final PriorityQueue<GuestTurn> waiting = new PriorityQueue<>(GuestTurn.BY_SLACK);
@@ -36,7 +38,8 @@ final class TurnLane {
         }
     }
 
-    TurnLane(int maxRunning, Duration tenure) {
+    TurnLane(int maxRunning, Duration tenure, Executor threads) {
+        this.threads = threads;
         this.tenureNanos = tenure.toNanos();
         this.maxRunning = maxRunning;
     }

@@ -12,6 +12,7 @@ import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,11 @@ import org.jspecify.annotations.Nullable;
  * makes everything that runs late, and gains nothing for what was due later anyway.
  * A turn that stalls, waiting for memory, gives up its place at once, and that time is no sign of busy cores.
  * Turns that need far more than was forecast make others of their function wait: see {@link HeldBackTurns}.
+ *
+ * <p>Long turns of background work have a third lane, which stands in nobody's way: the kernel takes the core from its threads.
+ * Until such a call is accepted, it waits for an idle core and is held back, so it is refused rather than left to time out.
  */
-public final class WorkerPool implements GuestExecutor, BlockingListener {
+public final class WorkerPool implements GuestExecutor, InvocationAdmission.CoreQueues, BlockingListener {
     static final Duration SLICE = Duration.ofMillis(50);
     private static final Duration TENURE = Duration.ofMillis(500);
 
@@ -55,8 +60,8 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     /** Near capacity the commonest function has most of the queue, and must not do all of the waiting as well. */
     private static final Duration HARMLESS_QUEUE_OF_A_FUNCTION = Duration.ofMillis(400);
 
-    /** So a node with ten calls a second nearly always has callers, and one with a stray call mostly has none. */
-    private static final Duration CALLERS_LINGER = Duration.ofMillis(250);
+    /** Enough to spread background work, and too little to send callers to a core that other callers keep busy. */
+    private static final Duration MOST_QUOTED_FOR_BACKGROUND = Duration.ofMillis(100);
 
     /** Each keeps a thread. Any more keep their places too. */
     private static final int MOST_STALLED = 32;
@@ -66,21 +71,23 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     private final int cores;
     private final TurnLane shortLane;
     private final TurnLane longLane;
-    private final Executor threads = Executors.newCachedThreadPool(GuestThread.factory("guest"));
+    private final TurnLane backgroundLane;
     private final EffectiveCpuShare share = new EffectiveCpuShare();
     private final List<GuestTurn> stalled = new ArrayList<>();
     private final HeldBackTurns heldBack;
     private boolean isTimerSet;
-    private volatile Deadline callersGoneAt = Deadline.after(Duration.ZERO);
 
     /** When a long turn could start, as things stood at the last change. Null if it could at once. */
     private volatile @Nullable Deadline freeAt;
 
     public WorkerPool(int cores) {
         this.cores = cores;
-        longLane = new TurnLane(3 * cores, TENURE);
+        Executor threads = Executors.newCachedThreadPool(GuestThread.factory("guest"));
+        backgroundLane = new TurnLane(
+                2 * cores, TENURE, Executors.newCachedThreadPool(GuestThread.backgroundFactory("background-guest")));
+        longLane = new TurnLane(3 * cores, TENURE, threads);
         // Functions that have never run before start here, and any number of them may turn out to be long.
-        shortLane = new TurnLane(Math.max(64, 4 * cores), SLICE);
+        shortLane = new TurnLane(Math.max(64, 4 * cores), SLICE, threads);
         heldBack = new HeldBackTurns(cores, shortLane, longLane, stalled);
     }
 
@@ -88,15 +95,12 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     public Step run(Attempt attempt, Supplier<Step> guest) {
         LegForecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
-        TurnLane lane = rest.isShort() ? shortLane : longLane;
-        long allowedNanos = attempt.journey().isAwaited() || attempt.holdsTurn()
+        TurnLane lane = rest.isShort() ? shortLane : attempt.request().getIsBackground() ? backgroundLane : longLane;
+        long allowedNanos = attempt.journey().isAwaited() || attempt.holdsTurn() || lane == backgroundLane
                 ? 0
                 : Math.max(AttemptTrace.DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos)
                         + nanosToYield(lane, attempt);
 
-        if (!attempt.request().getIsBackground()) {
-            callersGoneAt = Deadline.after(CALLERS_LINGER);
-        }
         long dueAt = attempt.journey().sentAtNanos() + allowedNanos;
         var turn = new GuestTurn(lane, attempt, dueAt, rest.cpuNanos(), guest);
         turn.holdsNoMemory =
@@ -143,7 +147,8 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         turn.lane.running.add(turn);
     }
 
-    /** How long a new turn would wait for a core. */
+    /** How long a caller's new turn would wait for a core. */
+    @Override
     public synchronized Duration waitFor(boolean isShort) {
         long now = System.nanoTime();
         double speed = fairShare() * share.value();
@@ -165,19 +170,47 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
                 + heldBack.expectedNanos());
     }
 
+    /** Like {@link #waitFor} a long turn, but as placement compares nodes, which should prefer an idle core to background work's. */
+    public synchronized Duration quotedWait() {
+        if (longLane.running.size() + backgroundLane.running.size() < cores) {
+            return waitFor(false);
+        }
+        Duration background = timeFor(backgroundLane.waitingNanos + backgroundLane.runningNanos(System.nanoTime(), 1));
+        return waitFor(false).plus(Collections.min(List.of(background, MOST_QUOTED_FOR_BACKGROUND)));
+    }
+
+    @Override
+    public synchronized boolean isBackgroundBehind() {
+        return backgroundLane.waiting.size() >= cores;
+    }
+
     /**
      * @param codes the functions whose calls need so much more CPU time or memory than was expected that they fill this node
      * @param carried the attempts that are running, apart from the youngest, if more have started than the cores can carry,
      *     and those that are held back but will soon start
+     * @param waitingForIdleCores background attempts
      */
-    record Crowding(Set<String> codes, Set<Attempt> carried) {
+    record Crowding(Set<String> codes, Set<Attempt> carried, Set<Attempt> waitingForIdleCores) {
+        Crowding(Set<String> codes, Set<Attempt> carried) {
+            this(codes, carried, Set.of());
+        }
+
         boolean holdsBack(Attempt attempt) {
-            return codes.contains(attempt.journey().code()) && !carried.contains(attempt);
+            return waitingForIdleCores.contains(attempt) || (codes.contains(attempt.journey().code()) && !carried.contains(attempt));
         }
     }
 
     synchronized Crowding crowding() {
-        return heldBack.crowding(System.nanoTime());
+        Crowding ofFunctions = heldBack.crowding(System.nanoTime());
+        return new Crowding(
+                ofFunctions.codes(),
+                ofFunctions.carried(),
+                backgroundLane.waiting.stream().map(turn -> turn.attempt).filter(WorkerPool::mayWaitForAnIdleCore).collect(Collectors.toSet()));
+    }
+
+    /** The parent of a task or of a rendition may have been accepted. */
+    private static boolean mayWaitForAnIdleCore(Attempt attempt) {
+        return !attempt.isAccepted() && attempt.task().isEmpty() && !attempt.request().hasCapture();
     }
 
     /** Whether few enough runs are held back for memory that the node may take more. */
@@ -185,7 +218,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         return heldBack.hasRoomToWait();
     }
 
-    /** Like {@link #waitFor} a long turn, but takes no lock. Empty once the running turns have outlasted their forecast. */
+    /** Like {@link #quotedWait}, but takes no lock. Empty once the running turns have outlasted their forecast. */
     public Optional<Duration> backlog() {
         Deadline free = freeAt;
         return free == null
@@ -202,11 +235,6 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         return Math.min(1, (double) cores / Math.max(1, shortLane.running.size() + longLane.running.size()));
     }
 
-    /** Whether a call that is not background work has lately had a turn here. */
-    public boolean hasCallers() {
-        return !callersGoneAt.hasPassed();
-    }
-
     public int count() {
         return cores;
     }
@@ -216,9 +244,10 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         heldBack.release(now);
         startWhatFits(shortLane, now);
         startWhatFits(longLane, now);
-        Duration backlog = waitFor(false);
+        startWhatFits(backgroundLane, now);
+        Duration backlog = quotedWait();
         freeAt = backlog.isZero() ? null : Deadline.after(backlog);
-        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && heldBack.isEmpty())) {
+        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && backgroundLane.waiting.isEmpty() && heldBack.isEmpty())) {
             isTimerSet = true;
             CompletableFuture.delayedExecutor(SLICE.toNanos() / 2, TimeUnit.NANOSECONDS, Runnable::run)
                     .execute(this::onTimer);
@@ -233,7 +262,13 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     private void startWhatFits(TurnLane lane, long now) {
         for (GuestTurn turn = startNext(lane, now); turn != null; turn = startNext(lane, now)) {
             GuestTurn first = turn;
-            threads.execute(() -> takeTurns(first));
+            Runnable start = () -> lane.threads.execute(() -> takeTurns(first));
+            if (Thread.currentThread() instanceof GuestThread) {
+                // A new thread would add its niceness to this one's.
+                Thread.startVirtualThread(start);
+            } else {
+                start.run();
+            }
         }
     }
 
@@ -241,7 +276,9 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         while (!lane.waiting.isEmpty() && heldBack.holdBack(lane.waiting.element(), now)) {
             var _ = lane.removeFirst();
         }
-        if (!lane.canStartFirst(cores, now)) {
+        if (!lane.canStartFirst(cores, now)
+                || (lane == backgroundLane && mayWaitForAnIdleCore(lane.waiting.element().attempt)
+                    && longLane.running.size() + backgroundLane.running.size() >= cores)) {
             return null;
         }
         GuestTurn turn = lane.removeFirst();
@@ -265,7 +302,9 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         boolean hasEnded = turn.run();
         long cpuNanos = turn.cpuNanos();
         synchronized (this) {
-            share.observe(cpuNanos, fairShare() * (double) (System.nanoTime() - turn.startedAt));
+            if (turn.lane != backgroundLane) {
+                share.observe(cpuNanos, fairShare() * (double) (System.nanoTime() - turn.startedAt));
+            }
             turn.lane.running.remove(turn);
             if (hasEnded) {
                 heldBack.noteEnding(turn, earlierCpuNanos + cpuNanos);

@@ -86,6 +86,7 @@ public final class OpenedRenditions implements RenditionSource {
                 .setOffset(offset)
                 .setTraceparent(opener.getTraceparent())
                 .setAccount(opener.getAccount())
+                .setIsBackground(opener.getIsBackground() && !opener.hasCapture())
                 .build();
     }
 }

@@ -68,7 +68,8 @@ public final class Renderer {
                 Grants.of(order.getCode()),
                 Optional.of(order),
                 order.getTraceparent(),
-                order.getAccount());
+                order.getAccount(),
+ new InvocationRequest.Handling(order.getIsBackground(), "", false));
         try (RenditionOutputTransfer.Inbox inbox = drafts.expect(request.id())) {
             // The output arrives before the invocation ends, so its end matters only if there was no output.
             Thread.startVirtualThread(() -> {

@@ -23,11 +23,6 @@ interface EventSender {
         return Double.POSITIVE_INFINITY;
     }
 
-    /** Whether this node is serving calls that somebody waits for. It never blocks. */
-    default boolean hasCallers() {
-        return false;
-    }
-
     /** Blocks until the invocation has ended, or for a few seconds. */
     Result send(long subscription, Event event);
 }

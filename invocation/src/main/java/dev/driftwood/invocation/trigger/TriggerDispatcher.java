@@ -11,7 +11,6 @@ import dev.driftwood.store.outbox.OutboxView;
 import dev.driftwood.store.wire.Event;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,9 +30,6 @@ import java.util.stream.Collectors;
  * Sends the waiting events of the shards that this node leads, as fast as the node admits background work. Queues take
  * turns. Each trigger has its own limit on sends in flight, of which one shard can use only half, so neither a stuck trigger
  * nor a dead shard holds up the rest.
- *
- * <p>A walk always has more to send, and callers share the cores with whatever is in flight. So while this node has callers, all walks
- * together have one place for each core, which rests after a send for as long as that took.
  *
  * <p>All its state is soft. A new leader starts from the head of each queue, and home denies whatever has been taken.
  */
@@ -91,7 +87,6 @@ final class TriggerDispatcher {
     }
 
     private final EventSender sender;
-    private final int cores;
     private final int maxSending;
     private final Executor tasks;
     private final LongSupplier nanoTime;
@@ -100,17 +95,12 @@ final class TriggerDispatcher {
     private final SequencedMap<QueueId, QueueCursor> cursors = new LinkedHashMap<>();
 
     private final Map<Long, SendWindow> windows = new HashMap<>();
-    private int sendingWalked;
 
     /** That one node takes its first turn at once, so that slow work is seen to begin. */
     private boolean leadsFirstShard;
 
-    /** When each place that a walk has used may be used again. */
-    private final List<Long> restsEndAtNanos = new ArrayList<>();
-
     TriggerDispatcher(EventSender sender, int cores, Executor tasks, LongSupplier nanoTime) {
         this.sender = sender;
-        this.cores = cores;
         this.maxSending = SENDS_FOR_EACH_CORE * cores;
         this.tasks = tasks;
         this.nanoTime = nanoTime;
@@ -127,7 +117,6 @@ final class TriggerDispatcher {
         cursors.entrySet()
                 .removeIf(row ->
                         !waiting.containsKey(row.getKey()) && row.getValue().sending() == 0);
-        restsEndAtNanos.removeIf(end -> now - end >= 0);
         Set<Long> busy = waiting.keySet().stream().map(QueueId::subscription).collect(Collectors.toSet());
         windows.entrySet()
                 .removeIf(row -> !busy.contains(row.getKey())
@@ -148,17 +137,13 @@ final class TriggerDispatcher {
                     && cursor.sending() < maxSending / 2;
             Optional<Event> next = Optional.ofNullable(waiting.get(id))
                     .filter(_ -> mayStart)
-                    .flatMap(replica -> nextEvent(cursor, replica, now))
-                    .filter(event -> !event.getIsWalked()
-                            || sendingWalked + restsEndAtNanos.size() < cores
-                            || !sender.hasCallers());
+                    .flatMap(replica -> nextEvent(cursor, replica, now));
             if (next.isPresent()) {
                 if (!sender.tryAdmit(id.subscription())) {
                     break;
                 }
                 cursor.begin(next.get());
                 window.sending++;
-                sendingWalked += next.get().getIsWalked() ? 1 : 0;
                 window.takeTurn(rate, now);
                 tasks.execute(() -> send(id.subscription(), next.get(), cursor, window));
                 cursors.putLast(id, cursor);
@@ -197,24 +182,19 @@ final class TriggerDispatcher {
     }
 
     private void send(long subscription, Event event, QueueCursor cursor, SendWindow window) {
-        long beganAt = nanoTime.getAsLong();
         Result result = Result.UNKNOWN;
         try {
             result = sender.send(subscription, event);
         } finally {
-            finish(event, result, cursor, window, beganAt);
+            finish(event, result, cursor, window);
         }
     }
 
-    private synchronized void finish(Event event, Result result, QueueCursor cursor, SendWindow window, long beganAt) {
+    private synchronized void finish(Event event, Result result, QueueCursor cursor, SendWindow window) {
         long now = nanoTime.getAsLong();
         cursor.finish(event, result, now);
         window.sending--;
         window.hasUnusedTurn |= result == Result.DEFERRED || result == Result.STALLED;
-        if (event.getIsWalked()) {
-            sendingWalked--;
-            restsEndAtNanos.add(now + (now - beganAt));
-        }
         if (result == Result.STALLED) {
             window.opensAtNanos = now + STALLED_PAUSE.toNanos();
         }

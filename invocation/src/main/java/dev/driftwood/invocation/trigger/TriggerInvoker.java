@@ -17,7 +17,6 @@ import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.Result;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 
@@ -31,7 +30,6 @@ record TriggerInvoker(
         TriggerCatalog triggers,
         Function<String, Optional<Grants>> grantsOfKey,
         Invocations invocations,
-        BooleanSupplier servesCallers,
         DoubleSupplier share,
         Outboxes outboxes)
         implements EventSender {
@@ -51,11 +49,6 @@ record TriggerInvoker(
                 .filter(known -> !known.getIsPaused())
                 .map(known -> known.getRate() > 0 ? known.getRate() * share.getAsDouble() : Double.POSITIVE_INFINITY)
                 .orElse(0.0);
-    }
-
-    @Override
-    public boolean hasCallers() {
-        return servesCallers.getAsBoolean();
     }
 
     @Override

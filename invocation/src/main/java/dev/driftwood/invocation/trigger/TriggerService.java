@@ -61,7 +61,6 @@ public final class TriggerService implements AutoCloseable {
                 catalog,
                 grantsOfKey,
                 invocations.invocations(),
-                invocations::hasCallers,
                 () -> shareLedIn(cluster.maps().current()),
                 outboxes);
         dispatcher = new TriggerDispatcher(invoker, cores, Thread::startVirtualThread, System::nanoTime);

@@ -23,6 +23,9 @@ import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -333,6 +336,86 @@ class WorkerPoolTest {
             started.acquire(20);
             assertThat(pool.hasRoomToWait()).isTrue();
         }
+    }
+
+    @Test
+    void backgroundWorkIsNoDelayToCallersAndGivesWayToThemAtTheKernel() {
+        var backgroundNiceness = new CompletableFuture<Integer>();
+        var release = new CompletableFuture<Step>();
+        Thread.startVirtualThread(() -> pool.run(inBackground(), () -> {
+            backgroundNiceness.complete(niceness());
+            return release.join();
+        }));
+        var _ = backgroundNiceness.join();
+
+        assertThat(pool.waitFor(false)).isZero();
+        assertThat(pool.quotedWait()).isPositive();
+        var _ = pool.run(attempt(Duration.ofSeconds(5)), () -> {
+            assertThat(niceness()).isLessThan(backgroundNiceness.join());
+            return Step.Abandoned.CANCELLED;
+        });
+        release.complete(Step.Abandoned.CANCELLED);
+    }
+
+    @Test
+    void backgroundWorkWaitsForAnIdleCoreAndIsNotAcceptedMeanwhile() throws InterruptedException {
+        startEndless(1, Duration.ofSeconds(5));
+        started.acquire();
+        Attempt background = inBackground();
+        Thread sender = Thread.startVirtualThread(() -> pool.run(background, () -> Step.Abandoned.CANCELLED));
+        awaitQueued(List.of(sender));
+        // It starts only once the first has lost its place, so the background turn has been passed over.
+        startEndless(1, Duration.ofSeconds(5));
+        started.acquire();
+
+        assertThat(pool.crowding().holdsBack(background)).isTrue();
+        assertThat(pool.isBackgroundBehind()).isTrue();
+
+        end.complete(Step.Abandoned.CANCELLED);
+        sender.join();
+        assertThat(pool.crowding().holdsBack(background)).isFalse();
+    }
+
+    @Test
+    void aThreadThatAGuestHasCausedToStartIsNoNicerThanThatGuest() {
+        var release = new CompletableFuture<Step>();
+        var first = new CompletableFuture<Integer>();
+        var second = new CompletableFuture<Integer>();
+        Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofSeconds(5)), () -> {
+            first.complete(niceness());
+            var _ = release.join();
+            try (var _ = pool.begin()) {
+                return end.join();
+            }
+        }));
+        var _ = first.join();
+        awaitQueued(List.of(Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofSeconds(5)), () -> {
+            second.complete(niceness());
+            return Step.Abandoned.CANCELLED;
+        }))));
+        release.complete(Step.Abandoned.CANCELLED);
+
+        assertThat(second.join()).isEqualTo(first.join());
+    }
+
+    private static int niceness() {
+        try {
+            String status = Files.readString(Path.of("/proc/thread-self/stat"));
+            return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Attempt inBackground() {
+        var profiles = new FunctionProfiles();
+        Attempt attempt = Attempt.beginEarly(
+                Request.newBuilder().setIsBackground(true).build(), new AttemptTrace.Stop("node", profiles));
+        profiles.learn(
+                attempt.journey().code(),
+                attempt.journey().leg(),
+                new LegForecast(0, Duration.ofSeconds(5).toNanos()));
+        return attempt;
     }
 
     @Test

@@ -62,7 +62,6 @@ class TriggerDispatcherTest {
     private long now;
     private long nonces;
     private double rate = Double.POSITIVE_INFINITY;
-    private boolean hasCallers;
 
     private final TriggerDispatcher dispatcher = new TriggerDispatcher(
             new EventSender() {
@@ -74,11 +73,6 @@ class TriggerDispatcherTest {
                 @Override
                 public double rateOf(long subscription) {
                     return rate;
-                }
-
-                @Override
-                public boolean hasCallers() {
-                    return hasCallers;
                 }
 
                 @Override
@@ -137,30 +131,6 @@ class TriggerDispatcherTest {
         rate = 10;
         runFor(Duration.ofSeconds(1));
         assertThat(sent).hasSize(60);
-    }
-
-    @Test
-    void besideCallersAWalkSendsOneForEachCoreAndRestsWhileATriggerGoesOn() {
-        IntStream.range(0, 10).forEach(key -> write("box/" + key, 1));
-        var walk = Walk.newBuilder()
-                .setSubscription(2)
-                .setGeneration(1)
-                .setFilter(EventFilter.newBuilder().setPrefix("box/"));
-        shard.apply(
-                SimulatedShards.OUTBOX, OutboxCommand.newBuilder().setWalk(walk).build(), OutboxResult.parser());
-
-        onSend = (subscription, event) -> {
-            now += subscription == 2 ? Duration.ofSeconds(1).toNanos() : 0;
-            return succeed(accept(subscription, event));
-        };
-
-        hasCallers = true;
-        runFor(Duration.ofMillis(1900));
-        assertThat(sent).hasSize(11).filteredOn(send -> send.startsWith("2:")).containsExactly("2:box/0");
-
-        hasCallers = false;
-        runFor(Duration.ofMillis(10));
-        assertThat(sent).contains("2:box/1", "2:box/2");
     }
 
     @Test
