@@ -29,11 +29,12 @@ public record InvocationRequest(
 
     /**
      * @param isBackground whether it gives way to the calls that somebody waits for
+     * @param isAsync whether its client asks for its end later
      * @param notifyUrl where its record is posted once it has ended, or empty
      * @param hasFreshId whether this node or its client has just made the id, so that no earlier send can have had it
      */
-    public record Handling(boolean isBackground, String notifyUrl, boolean hasFreshId) {
-        public static final Handling USUAL = new Handling(false, "", false);
+    public record Handling(boolean isBackground, boolean isAsync, String notifyUrl, boolean hasFreshId) {
+        public static final Handling USUAL = new Handling(false, false, "", false);
     }
 
     public InvocationRequest(

@@ -186,6 +186,7 @@ final class SendAdmission {
                 .setAccount(request.account())
                 .setNotify(request.handling().notifyUrl())
                 .setIsBackground(request.handling().isBackground())
+                .setIsAsync(request.handling().isAsync())
                 .setSeed(seeds.nextLong())
                 .setTimeMillis(timeMillis)
                 .setRankOffsetMillis(ranks.millis() - timeMillis)

@@ -1,6 +1,7 @@
 package dev.driftwood.node;
 
 import dev.driftwood.base.TimeoutScheduler;
+import dev.driftwood.continuation.GuestThread;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -87,7 +88,12 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
         } else {
             ready.addLast(thread);
         }
-        super.execute(this::runOldest);
+        if (waker instanceof GuestThread && getPoolSize() < getParallelism()) {
+            // A carrier that it started would inherit its niceness.
+            var _ = TimeoutScheduler.schedule(() -> super.execute(this::runOldest), 0);
+        } else {
+            super.execute(this::runOldest);
+        }
     }
 
     private void runOldest() {

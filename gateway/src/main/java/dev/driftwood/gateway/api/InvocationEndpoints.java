@@ -112,7 +112,7 @@ public final class InvocationEndpoints {
                 Optional.empty(),
                 call.request().traceparent(),
                 caller.account(),
-                handling(call.request()));
+                handling(call.request(), wait));
         return switch (tryInvoke(request, wait)) {
             case InvocationReply.Accepted(InvocationRecord record) -> record;
             case InvocationReply.Refused(InvocationReply.Reason reason, String message) ->
@@ -154,10 +154,11 @@ public final class InvocationEndpoints {
         }
     }
 
-    private InvocationRequest.Handling handling(Request request) throws RequestFailure {
+    private InvocationRequest.Handling handling(Request request, Duration wait) throws RequestFailure {
         Optional<String> receiver = request.header("Driftwood-Notify");
         return new InvocationRequest.Handling(
                 PREFERS_BACKGROUND.matcher(request.header("Prefer").orElse("")).find(),
+                wait.isZero(),
                 receiver.isPresent() ? receivers.check(receiver.get()).toString() : "",
                 request.header("Idempotency-Key").isEmpty()
                         || PREFERS_FIRST_SEND

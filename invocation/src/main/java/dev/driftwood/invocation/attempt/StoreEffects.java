@@ -3,6 +3,7 @@ package dev.driftwood.invocation.attempt;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -55,6 +56,8 @@ public final class StoreEffects {
     /** After this a read takes a buffer, and goes the way that can turn to other holders. */
     private static final Duration WAIT_FOR_OWN_DISK = Duration.ofSeconds(1);
 
+    private static final Duration SLOWNESS_REMEMBERED = Duration.ofSeconds(10);
+
     private static final int MAX_STALLED_READS_PER_CORE = 500;
 
     /** A large transfer gets more time, as if it could be this slow. */
@@ -69,6 +72,7 @@ public final class StoreEffects {
     private final ShardCircuitBreaker breaker;
     private final Budget memory;
     private final AtomicInteger stalledReads = new AtomicInteger();
+    private volatile Optional<Deadline> disksAreSlowUntil = Optional.empty();
 
     public StoreEffects(ObjectCalls store, ShardCircuitBreaker breaker, Budget memory) {
         this.store = store;
@@ -219,7 +223,9 @@ public final class StoreEffects {
         }
         queueAtTheDisk(read, attempt);
         long since = attempt.journey().beganAtNanos();
-        return !store.isAHolderStalled(name)
+        MonotonicClock clock = attempt.journey().clock();
+        Deadline lateAt = Deadline.after(clock, WAIT_FOR_OWN_DISK);
+        EffectAnswer.Bytes bytes = !store.isAHolderStalled(name)
                         && store.load(
                                 name,
                                 read.version(),
@@ -229,6 +235,10 @@ public final class StoreEffects {
                                 Deadline.after(WAIT_FOR_OWN_DISK))
                 ? readInPlace(read)
                 : fetch(read, since, scratch);
+        if (lateAt.hasPassed()) {
+            disksAreSlowUntil = Optional.of(Deadline.after(clock, SLOWNESS_REMEMBERED));
+        }
+        return bytes;
     }
 
     private EffectAnswer.Bytes fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
@@ -264,13 +274,17 @@ public final class StoreEffects {
 
     /**
      * Queues all that the leg is forecast to read. This is the first moment at which it is known which disk a call needs,
-     * and how much of it, so a call that is not accepted yet is refused here if its bytes would come too late.
+     * and how much of it, so a call that is not accepted yet is refused here if its bytes would come too late. No forecast
+     * can tell when a disk that has stopped will go on, so for that an async call is parked. One that ends its reads late has not stopped.
      */
     private void queueAtTheDisk(Effect.Read read, Attempt attempt) {
         AttemptTrace journey = attempt.journey();
         ObjectName name = ObjectName.parse(read.key());
         long expected = journey.forecast().within(read).readBytes();
-        Optional<Duration> timeLeft = Optional.of(journey.timeLeftToRead()).filter(_ -> attempt.mayBeRefused());
+        boolean isParked = attempt.request().getIsAsync()
+                && disksAreSlowUntil.map(Deadline::hasPassed).orElse(true)
+                && store.isAHolderStalled(name);
+        Optional<Duration> timeLeft = Optional.of(journey.timeLeftToRead()).filter(_ -> attempt.mayBeRefused() && !isParked);
         if (!store.prefetch(name, read.version(), read.offset(), expected, journey.beganAtNanos(), timeLeft)) {
             throw new ShardUnavailable(Blocked.newBuilder()
                     .setName(read.key())

@@ -83,7 +83,7 @@ record TriggerInvoker(
                 Optional.empty(),
                 "",
                 trigger.accessKey().orElse(""),
-                new InvocationRequest.Handling(true, trigger.definition().getNotify(), false));
+                new InvocationRequest.Handling(true, false, trigger.definition().getNotify(), false));
         return switch (invocations.invoke(request, Optional.of(trigger.originOf(event)), WAIT)) {
             case InvocationReply.Accepted _ -> Result.TAKEN;
             case InvocationReply.Unknown _ -> Result.UNKNOWN;
