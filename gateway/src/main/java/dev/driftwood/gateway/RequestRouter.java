@@ -116,7 +116,7 @@ final class RequestRouter implements HttpHandler {
                 new KeepAliveReply(exchange, finish, KeepAliveReply.SILENCE)
                         .send(route.answer(), failure -> api.render(failure, exchange));
             } else {
-                exchange.send(finish.apply(route.answer().get()));
+                exchange.send(finish.apply(withRepeatsCounted(route.answer().get(), operation)));
             }
         } catch (RequestFailure failure) {
             fail(exchange, api, failure, finish);
@@ -135,6 +135,19 @@ final class RequestRouter implements HttpHandler {
             requests.withTags("operation", operation, "status", Integer.toString(exchange.status()))
                     .record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
         }
+    }
+
+    private Response withRepeatsCounted(Response response, String operation) {
+        return response.quickRefusal()
+                .map(refusal -> {
+                    Timer timer = requests.withTags("operation", operation, "status", Integer.toString(response.status()));
+                    return response.repeatedBy((header, body) -> {
+                        Optional<Response> repeated = refusal.of(header, body).map(RequestRouter::sandboxed);
+                        repeated.ifPresent(_ -> timer.record(Duration.ZERO));
+                        return repeated;
+                    });
+                })
+                .orElse(response);
     }
 
     /** Words an error for a request that has not been routed. Any thread may call it. */

@@ -3,6 +3,7 @@ package dev.driftwood.invocation;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.home.EarlyAnswers;
+import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
@@ -21,10 +22,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** The way in for clients: admits a send, and submits it to its home. */
 public final class Invocations {
+    public static final String FULL = "this node has all the work that it can finish in time; try again, or try another";
+
     private final SendAdmission admission;
     private final Submitter submitter;
     private final HomeClient homes;
@@ -77,6 +81,14 @@ public final class Invocations {
         } finally {
             times.log("send", request.id());
         }
+    }
+
+    /**
+     * Says of the unchecked arguments of further sends whether they are refused for overload. Those that it passes must still be
+     * {@linkplain #invoke invoked}. Neither this nor that blocks.
+     */
+    public Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
+        return admission.screenFor(function, callersGrants, isBackground);
     }
 
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */

@@ -24,6 +24,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Decides whether this node takes a send, and makes its request. Nothing has been proposed to a home when it says no. */
 final class SendAdmission {
@@ -61,7 +62,7 @@ final class SendAdmission {
     }
 
     static final Rejected OVERLOADED = new Rejected(
-            Reason.OVERLOADED, "this node has all the work that it can finish in time; try again, or try another");
+            Reason.OVERLOADED, Invocations.FULL);
 
     private final NodeId self;
     private final Functions functions;
@@ -119,6 +120,14 @@ final class SendAdmission {
                 place.close();
             }
         }
+    }
+
+    Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
+        Optional<Request> like = functions.lastKnown(function).map(code -> Request.newBuilder()
+                .setCode(Grants.of(code).within(callersGrants).applyTo(code))
+                .setIsBackground(isBackground)
+                .build());
+        return arguments -> like.isPresent() && host.screensOut(like.get().toBuilder().setArguments(arguments).build());
     }
 
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */

@@ -1,5 +1,6 @@
 package dev.driftwood.base.load;
 
+import dev.driftwood.base.DecayingCount;
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -64,6 +65,8 @@ public final class AdmissionController {
     private static final double OVERDUE_SHARE_WHEN_BEHIND = 0.1;
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(50);
 
+    private static final Duration TIME_TO_ASK = Duration.ofMillis(30);
+
     /** Every call has ended by then. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
 
@@ -75,6 +78,7 @@ public final class AdmissionController {
     private final RecentShare slow;
     private final RecentShare refused;
     private final RecentShare refusedOfLongCalls;
+    private final DecayingCount onTheirWay;
     private long reviewedAt;
     private boolean isLagging;
     private boolean areCallsSlow;
@@ -87,6 +91,7 @@ public final class AdmissionController {
         this.schedulingDelay = schedulingDelay;
         this.nanoTime = nanoTime;
         reviewedAt = nanoTime.getAsLong();
+        onTheirWay = new DecayingCount(TIME_TO_ASK, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
         refused = new RecentShare(RecentShare.MEMORY, CALLS_THAT_PROVE_LITTLE, reviewedAt);
@@ -102,7 +107,7 @@ public final class AdmissionController {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
         account.noteSent(secondsOf(cpu), now);
-        boolean fits = fits(account, secondsOf(cpu), now);
+        boolean fits = fits(account, secondsOf(cpu), 0, now);
         if (flow.isOfCallers()) {
             refusalsOf(secondsOf(cpu)).add(!fits, 1, now);
         }
@@ -112,11 +117,28 @@ public final class AdmissionController {
         return fits;
     }
 
+    /**
+     * Whether the request should go on to ask {@link #admit}. If not, it has been refused. Those that are on their way there count
+     * against it, or each free place would let many go that way in vain.
+     */
+    public synchronized boolean mayAdmit(AdmissionFlow flow, Duration cpu) {
+        long now = review();
+        FlowAccount account = unfinished.accountOf(flow, now);
+        boolean fits = fits(account, secondsOf(cpu), onTheirWay.at(now), now);
+        if (fits) {
+            onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
+        } else {
+            account.noteSent(secondsOf(cpu), now);
+            refusalsOf(secondsOf(cpu)).add(flow.isOfCallers(), 1, now);
+        }
+        return fits;
+    }
+
     /** Like {@link #admit}, for work whose ending this node will not hear of. It counts as unfinished for so long. */
     public synchronized boolean admitFor(AdmissionFlow flow, Duration cpu, Duration time) {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
-        boolean fits = fits(account, secondsOf(cpu), now);
+        boolean fits = fits(account, secondsOf(cpu), 0, now);
         if (fits) {
             add(account, cpu, new Object(), time, now);
         }
@@ -165,9 +187,9 @@ public final class AdmissionController {
         return schedulingDelay.get();
     }
 
-    private boolean fits(FlowAccount own, double work, long now) {
+    private boolean fits(FlowAccount own, double work, double unseenWork, long now) {
         Kind kind = own.flow.kind();
-        double demand = own.demand(now);
+        double demand = own.demand;
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
         double flood = Math.min(1, Math.max(refusalsOf(work).at(now) / REFUSED_IN_A_FLOOD, surge));
@@ -182,9 +204,9 @@ public final class AdmissionController {
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
-        double counted = ownWork;
+        double counted = ownWork + unseenWork;
         for (FlowAccount other : unfinished.flows()) {
-            if (other != own && (kind == Kind.BACKGROUND || standsInTheWay(other, demand, now))) {
+            if (other != own && (kind == Kind.BACKGROUND || standsInTheWay(other, demand))) {
                 counted += other.work(most, mostOfOverdue(other, most, false));
             }
         }
@@ -203,8 +225,8 @@ public final class AdmissionController {
         return NodePace.isLong(work) ? refusedOfLongCalls : refused;
     }
 
-    private static boolean standsInTheWay(FlowAccount other, double ofDemand, long now) {
-        return other.flow.kind() != Kind.BACKGROUND && other.demand(now) <= FAR_MORE * ofDemand;
+    private static boolean standsInTheWay(FlowAccount other, double ofDemand) {
+        return other.flow.kind() != Kind.BACKGROUND && other.demand <= FAR_MORE * ofDemand;
     }
 
     private boolean hasCallers() {

@@ -32,6 +32,9 @@ final class FlowAccount {
     final RecentShare slow;
     private final DecayingCount sent;
 
+    /** About the cores that it asks for, refused or not, as flows are compared. */
+    double demand;
+
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
         slow = new RecentShare(RecentShare.MEMORY, AdmissionController.WORK_THAT_PROVES_LITTLE, now);
@@ -40,12 +43,13 @@ final class FlowAccount {
 
     void noteSent(double work, long now) {
         sent.add(work, now);
+        reviewDemand(now);
     }
 
-    /** About the cores that it asks for, refused or not, as flows are compared. A long call is asking for as long as it runs. */
-    double demand(long now) {
+    /** A long call is asking for as long as it runs. */
+    void reviewDemand(long now) {
         double cores = Math.max(sent.at(now), inTime.work + overdue.work) * 1e9 / (double) DEMAND_MEMORY.toNanos();
-        return flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? cores : cores / OBJECTS_OF_A_FUNCTION;
+        demand = flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? cores : cores / OBJECTS_OF_A_FUNCTION;
     }
 
     double work(double mostOfEach, double mostOfEachOverdue) {

@@ -77,6 +77,7 @@ final class UnfinishedWork {
             }
         }
         accounts.values().removeIf(account -> account.isForgettable(now));
+        accounts.values().forEach(account -> account.reviewDemand(now));
     }
 
     private void subtract(Request request) {

@@ -7,6 +7,7 @@ import dev.driftwood.gateway.api.Json.Problem;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
+import dev.driftwood.gateway.http.QuickRefusal;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,8 +98,24 @@ public final class InvocationEndpoints {
             if (failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.SERVICE_UNAVAILABLE) {
                 onRefused.accept(call.variable());
             }
-            return withoutRecord(id, failure);
+            Response refusal = withoutRecord(id, failure);
+            return failure.code() == ErrorCode.OVERLOADED ? refusal.repeatedBy(whileFull(call)) : refusal;
         }
+    }
+
+    /** It keeps nothing of the request, which no budget covers any more. */
+    private QuickRefusal whileFull(Endpoint.Call call) {
+        String function = call.variable();
+        boolean isBackground = PREFERS_BACKGROUND.matcher(call.request().header("Prefer").orElse("")).find();
+        Predicate<String> refuses = invocations.screenFor(function, call.caller().grants(), isBackground);
+        return (header, arguments) -> {
+            Optional<String> id = header.apply("Idempotency-Key");
+            if (!id.stream().allMatch(ID.asMatchPredicate()) || !refuses.test(arguments)) {
+                return Optional.empty();
+            }
+            onRefused.accept(function);
+            return Optional.of(withoutRecord(id.orElse(null), ErrorCode.OVERLOADED.because(Invocations.FULL)));
+        };
     }
 
     /** Invokes the function that the call's path names. Anything but acceptance is thrown. */

@@ -118,6 +118,11 @@ final class BlockingSocketWriter {
         }
     }
 
+    /** If so, a small response can be sent without waiting. */
+    boolean isDrained() {
+        return sent.isSuccess();
+    }
+
     /** Waits until the socket has taken everything. */
     void drain() throws IOException {
         if (!sent.isDone() && !isSentInTime()) {

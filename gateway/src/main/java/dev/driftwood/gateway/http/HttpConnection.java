@@ -28,6 +28,7 @@ final class HttpConnection implements Runnable {
     private final ClientMemoryAccount client;
     private final InboundMessageQueue inbox;
     private final BlockingSocketWriter outbox;
+    private final RepeatedRefusals repeats;
     private final HttpLimits limits;
     private final HttpHandler handler;
     private final BooleanSupplier isFinishing;
@@ -45,6 +46,8 @@ final class HttpConnection implements Runnable {
         this.client = client;
         this.inbox = inbox;
         this.outbox = new BlockingSocketWriter(channel, client, limits.stall());
+        repeats = new RepeatedRefusals(inbox, outbox, isFinishing);
+        channel.pipeline().addLast(repeats, inbox);
         this.limits = limits;
         this.handler = handler;
     }
@@ -112,6 +115,7 @@ final class HttpConnection implements Runnable {
             boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
             var exchange = new HttpExchange(request, isEncrypted, body, outbox, client, isFinishing);
             handle(exchange);
+            exchange.quickRefusal().ifPresent(refusal -> repeats.remember(request, refusal));
             return exchange.leavesConnectionReusable();
         } finally {
             body.release();

@@ -40,6 +40,7 @@ public final class HttpExchange {
     private final BooleanSupplier isLast;
     private final String id = newId();
     private final AtomicBoolean isClaimed = new AtomicBoolean();
+    private Optional<QuickRefusal> quickRefusal = Optional.empty();
     private int status;
     private boolean keepAlive;
     private boolean complete;
@@ -174,6 +175,10 @@ public final class HttpExchange {
         return unknown;
     }
 
+    Optional<QuickRefusal> quickRefusal() {
+        return quickRefusal;
+    }
+
     boolean leavesConnectionReusable() {
         return complete && keepAlive;
     }
@@ -191,6 +196,7 @@ public final class HttpExchange {
             throw new IOException("the request has been answered in its handler's place");
         }
         status = response.status();
+        quickRefusal = response.quickRefusal();
         keepAlive = body.skipRest() && HttpUtil.isKeepAlive(head) && !isLast.getAsBoolean();
         HttpHeaders headers =
                 response.headers().set("Date", HttpDates.format(Instant.now())).set(ID_HEADER, id);

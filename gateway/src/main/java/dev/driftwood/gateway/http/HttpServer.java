@@ -187,7 +187,7 @@ public final class HttpServer implements AutoCloseable {
         connections.add(channel);
         var inbox = new InboundMessageQueue(channel, client);
         tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
-        channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder(), inbox);
+        channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder());
         var connection = new HttpConnection(
                 channel, client, inbox, limits, handler, () -> finishing || (client.isStranger() && isCrowded()));
         Thread.ofVirtual().name("http-connection").start(() -> {

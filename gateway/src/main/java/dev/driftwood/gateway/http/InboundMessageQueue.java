@@ -57,6 +57,7 @@ final class InboundMessageQueue extends ChannelInboundHandlerAdapter {
     private boolean isRefusing;
     private long awaitedSince;
     private boolean isAwaited;
+    private boolean isHeadNext;
     private volatile long awaitedNanos;
     private volatile int windowBytes = NARROW_WINDOW_BYTES;
 
@@ -77,27 +78,55 @@ final class InboundMessageQueue extends ChannelInboundHandlerAdapter {
 
     /** The next message, which the caller must release. */
     HttpObject take(Duration timeout) throws IOException {
-        Head next = takeHead(timeout);
+        Head next = take(timeout, false);
         client.release(next.heldBytes());
         return next.message();
     }
 
-    /** Like {@link #take}, for a message that is kept for a while. */
+    /** Like {@link #take}, for the message that begins a request, which is kept for a while. */
     Head takeHead(Duration timeout) throws IOException {
+        return take(timeout, true);
+    }
+
+    /** Whether the connection's thread has served all that came, and does nothing until it is handed more. */
+    boolean isAwaitingRequest() {
         lock.lock();
         try {
+            return isAwaited && isHeadNext && !ended;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** For a request that has been answered without that thread. */
+    void waitAfresh() {
+        lock.lock();
+        try {
+            awaitedSince = System.nanoTime();
+            client.beginWait();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private Head take(Duration timeout, boolean isHead) throws IOException {
+        lock.lock();
+        try {
+            isHeadNext = isHead;
             isAwaited = messages.isEmpty();
             awaitedSince = System.nanoTime();
             if (isAwaited) {
                 client.beginWait();
             }
-            for (long nanos = timeout.toNanos(); messages.isEmpty(); nanos = arrived.awaitNanos(nanos)) {
+            while (messages.isEmpty()) {
+                long nanos = awaitedSince + timeout.toNanos() - System.nanoTime();
                 if (ended) {
                     throw new EOFException("the client closed the connection");
                 }
                 if (nanos <= 0) {
                     throw new SocketTimeoutException("the client sent nothing for " + timeout.toSeconds() + " s");
                 }
+                var _ = arrived.awaitNanos(nanos);
             }
             Head next = messages.removeFirst();
             queuedBytes -= cost(next.message());

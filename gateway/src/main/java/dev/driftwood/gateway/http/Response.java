@@ -18,6 +18,7 @@ public final class Response {
     private final HttpHeaders headers =
             DefaultHttpHeadersFactory.headersFactory().newHeaders();
     private final Body body;
+    private Optional<QuickRefusal> quickRefusal = Optional.empty();
 
     /** Produces a streamed body. */
     @FunctionalInterface
@@ -72,6 +73,16 @@ public final class Response {
 
     public Optional<String> header(String name) {
         return Optional.ofNullable(headers.get(name));
+    }
+
+    /** For a refusal that its connection's next requests are likely to get too. */
+    public Response repeatedBy(QuickRefusal refusal) {
+        quickRefusal = Optional.of(refusal);
+        return this;
+    }
+
+    public Optional<QuickRefusal> quickRefusal() {
+        return quickRefusal;
     }
 
     public int status() {

@@ -77,6 +77,11 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         return Optional.of(request).filter(_ -> admission.admit(request, isShared));
     }
 
+    public boolean screensOut(Request send) {
+        boolean isShared = sharing.covers(send);
+        return admission.screensOut(admission.classify(send, isShared), isShared);
+    }
+
     @Override
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);

@@ -8,7 +8,6 @@ import dev.driftwood.invocation.placement.HotObjects;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
@@ -66,7 +65,9 @@ public final class InvocationAdmission {
     private final CoreQueues cores;
     private final BooleanSupplier hasMemory;
     private final HotObjects hotObjects;
-    private final Meter.MeterProvider<Counter> refusals;
+    private final Counter shortOfWorkers;
+    private final Counter shortOfMemory;
+    private final Counter shortOfShare;
     private final Cache<Kind, Duration> usualCpus = Caffeine.newBuilder()
             .maximumSize(MAX_FUNCTIONS)
             .executor(Runnable::run)
@@ -80,15 +81,16 @@ public final class InvocationAdmission {
             HotObjects hotObjects,
             MeterRegistry metrics) {
         this.controller = controller;
-
         this.cores = cores;
         this.hasMemory = hasMemory;
         this.hotObjects = hotObjects;
-        refusals = Counter.builder("driftwood.refusals")
+        var refusals = Counter.builder("driftwood.refusals")
                 .description(
                         "Invocations that were shed, by what was short: this node's workers or memory, or their flow's share ")
                 .withRegistry(metrics);
-        List.of("workers", "memory", "share").forEach(cause -> refusals.withTag("short_of", cause));
+        shortOfWorkers = refusals.withTag("short_of", "workers");
+        shortOfMemory = refusals.withTag("short_of", "memory");
+        shortOfShare = refusals.withTag("short_of", "share");
     }
 
     /** Marks a send with its flow, which then goes wherever its attempts do. Call it once for each send. */
@@ -109,11 +111,15 @@ public final class InvocationAdmission {
      */
     public boolean admit(Request request, boolean isShared) {
         if (!hasRoom()) {
-            return refuse(hasMemory.getAsBoolean() ? "workers" : "memory");
+            return refuse(hasMemory.getAsBoolean() ? shortOfWorkers : shortOfMemory);
         }
         controller.noteWaitForCore(cores.waitFor(false));
-        Duration cpu = isShared ? PLATFORM_CPU : costOf(Kind.of(request));
-        return controller.admit(flowOf(request), cpu, SendId.of(request)) || refuse("share");
+        return controller.admit(flowOf(request), costOf(request, isShared), SendId.of(request)) || refuse(shortOfShare);
+    }
+
+    /** Whether it is refused ahead of {@link #admit}. It takes no lock that is held for long. */
+    boolean screensOut(Request request, boolean isShared) {
+        return !(controller.mayAdmit(flowOf(request), costOf(request, isShared)) || refuse(shortOfShare));
     }
 
     /** Likewise counts a send that has passed {@link #admitBackground}. */
@@ -191,8 +197,12 @@ public final class InvocationAdmission {
         return PLATFORM_CPU.plus(usualCpu(kind));
     }
 
-    private boolean refuse(String shortOf) {
-        refusals.withTag("short_of", shortOf).increment();
+    private Duration costOf(Request request, boolean isShared) {
+        return isShared ? PLATFORM_CPU : costOf(Kind.of(request));
+    }
+
+    private static boolean refuse(Counter cause) {
+        cause.increment();
         return false;
     }
 }
