@@ -140,7 +140,8 @@ final class RequestRouter implements HttpHandler {
     private Response withRepeatsCounted(Response response, String operation) {
         return response.quickRefusal()
                 .map(refusal -> {
-                    Timer timer = requests.withTags("operation", operation, "status", Integer.toString(response.status()));
+                    Timer timer =
+                            requests.withTags("operation", operation, "status", Integer.toString(response.status()));
                     return response.repeatedBy((header, body) -> {
                         Optional<Response> repeated = refusal.of(header, body).map(RequestRouter::sandboxed);
                         repeated.ifPresent(_ -> timer.record(Duration.ZERO));

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * Has a peer take each call that a returning node would refuse. So such a node runs as many calls as it ends in time, which
@@ -65,8 +66,7 @@ public final class CallForwarder {
         InvocationReply own = invocations.invoke(request, wait);
         if (!(own instanceof InvocationReply.Refused refused)
                 || refused.reason() != Reason.OVERLOADED
-                || !transport.isReturning()
-                || !pausedUntil.hasPassed()) {
+                || !mayForward()) {
             return own;
         }
         Duration spent = Duration.ofNanos(clock.nanos() - arrivedAt);
@@ -74,6 +74,16 @@ public final class CallForwarder {
                 .filter(_ -> spent.compareTo(LATEST_REFUSAL) < 0)
                 .flatMap(peer -> forward(peer, request, wait.minus(spent)))
                 .orElse(own);
+    }
+
+    /** Like {@link Invocations#screenFor}, but it passes the calls that a peer may take. */
+    public Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
+        Predicate<String> refuses = invocations.screenFor(function, callersGrants, isBackground);
+        return arguments -> !mayForward() && refuses.test(arguments);
+    }
+
+    private boolean mayForward() {
+        return transport.isReturning() && pausedUntil.hasPassed();
     }
 
     /** Whether peers have taken calls from this node within that time, and have room for more. */
@@ -168,6 +178,7 @@ public final class CallForwarder {
                 Optional.empty(),
                 call.getTraceparent(),
                 call.getAccount(),
-                new InvocationRequest.Handling(call.getIsBackground(), call.getNotifyUrl(), call.getHasFreshId()));
+                new InvocationRequest.Handling(
+                        call.getIsBackground(), call.getWaitMillis() == 0, call.getNotifyUrl(), call.getHasFreshId()));
     }
 }

@@ -27,7 +27,8 @@ import java.util.function.UnaryOperator;
 
 /** The way in for clients: admits a send, and submits it to its home. */
 public final class Invocations {
-    public static final String FULL = "this node has all the work that it can finish in time; try again, or try another";
+    public static final String FULL =
+            "this node has all the work that it can finish in time; try again, or try another";
 
     private final SendAdmission admission;
     private final Submitter submitter;
@@ -84,11 +85,19 @@ public final class Invocations {
     }
 
     /**
-     * Says of the unchecked arguments of further sends whether they are refused for overload. Those that it passes must still be
+     * Says of the unchecked arguments of further sends whether they are refused for overload, and counts those. Those that it passes must still be
      * {@linkplain #invoke invoked}. Neither this nor that blocks.
      */
-    public Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
-        return admission.screenFor(function, callersGrants, isBackground);
+    Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
+        Predicate<String> refuses = admission.screenFor(function, callersGrants, isBackground);
+        return arguments -> {
+            boolean isRefused = refuses.test(arguments);
+            if (isRefused) {
+                submitter.statistics().countRefused(function);
+                submitter.speculation().sawOverload();
+            }
+            return isRefused;
+        };
     }
 
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */

@@ -61,8 +61,7 @@ final class SendAdmission {
         }
     }
 
-    static final Rejected OVERLOADED = new Rejected(
-            Reason.OVERLOADED, Invocations.FULL);
+    static final Rejected OVERLOADED = new Rejected(Reason.OVERLOADED, Invocations.FULL);
 
     private final NodeId self;
     private final Functions functions;
@@ -123,11 +122,15 @@ final class SendAdmission {
     }
 
     Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
-        Optional<Request> like = functions.lastKnown(function).map(code -> Request.newBuilder()
-                .setCode(Grants.of(code).within(callersGrants).applyTo(code))
-                .setIsBackground(isBackground)
-                .build());
-        return arguments -> like.isPresent() && host.screensOut(like.get().toBuilder().setArguments(arguments).build());
+        Optional<Request> like = functions
+                .lastKnown(function)
+                .map(code -> Request.newBuilder()
+                        .setCode(Grants.of(code).within(callersGrants).applyTo(code))
+                        .setIsBackground(isBackground)
+                        .build());
+        return arguments -> like.isPresent()
+                && host.screensOut(
+                        like.get().toBuilder().setArguments(arguments).build());
     }
 
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */

@@ -25,7 +25,7 @@ class CallForwarderTest {
                     Optional.empty(),
                     "trace",
                     "alice",
-                    new InvocationRequest.Handling(true, "http://localhost/ended", true));
+                    new InvocationRequest.Handling(true, false, "http://localhost/ended", true));
 
             byte[] sent = CallForwarder.pack(request, Duration.ofSeconds(3)).toByteArray();
 

@@ -1,5 +1,8 @@
 package dev.driftwood.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -51,6 +54,15 @@ public final class InvocationEndpoints {
     private static final Pattern PREFERS_BACKGROUND = Pattern.compile("(?i)(^|,) *background *($|[,;])");
     private static final Pattern PREFERS_FIRST_SEND = Pattern.compile("(?i)(^|,) *first-send *($|[,;])");
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
+
+    private static final RequestFailure FULL = ErrorCode.OVERLOADED.because(Invocations.FULL);
+
+    /** That refusal's body before and after its id, which is all that differs among thousands a second. */
+    private static final String[] FULL_AROUND_ID = withoutRecord("ID", FULL)
+            .bodyInMemory()
+            .orElseThrow()
+            .toStringUtf8()
+            .split("\"ID\"", 2);
 
     private final Invocations invocations;
     private final CallForwarder forwarder;
@@ -106,15 +118,20 @@ public final class InvocationEndpoints {
     /** It keeps nothing of the request, which no budget covers any more. */
     private QuickRefusal whileFull(Endpoint.Call call) {
         String function = call.variable();
-        boolean isBackground = PREFERS_BACKGROUND.matcher(call.request().header("Prefer").orElse("")).find();
-        Predicate<String> refuses = invocations.screenFor(function, call.caller().grants(), isBackground);
+        boolean isBackground = PREFERS_BACKGROUND
+                .matcher(call.request().header("Prefer").orElse(""))
+                .find();
+        Predicate<String> refuses = forwarder.screenFor(function, call.caller().grants(), isBackground);
         return (header, arguments) -> {
             Optional<String> id = header.apply("Idempotency-Key");
-            if (!id.stream().allMatch(ID.asMatchPredicate()) || !refuses.test(arguments)) {
+            if ((id.isPresent() && !ID.matcher(id.get()).matches()) || !refuses.test(arguments)) {
                 return Optional.empty();
             }
-            onRefused.accept(function);
-            return Optional.of(withoutRecord(id.orElse(null), ErrorCode.OVERLOADED.because(Invocations.FULL)));
+            String quotedId = id.map(key ->
+                            '"' + new String(JsonStringEncoder.getInstance().quoteAsString(key)) + '"')
+                    .orElse("null");
+            return Optional.of(FULL.toResponse(
+                    Json.CONTENT_TYPE, (FULL_AROUND_ID[0] + quotedId + FULL_AROUND_ID[1]).getBytes(UTF_8)));
         };
     }
 

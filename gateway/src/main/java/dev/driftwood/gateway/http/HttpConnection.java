@@ -28,7 +28,7 @@ final class HttpConnection implements Runnable {
     private final ClientMemoryAccount client;
     private final InboundMessageQueue inbox;
     private final BlockingSocketWriter outbox;
-    private final RepeatedRefusals repeats;
+    private final RecentRefusals refusals;
     private final HttpLimits limits;
     private final HttpHandler handler;
     private final BooleanSupplier isFinishing;
@@ -40,14 +40,15 @@ final class HttpConnection implements Runnable {
             InboundMessageQueue inbox,
             HttpLimits limits,
             HttpHandler handler,
+            RecentRefusals refusals,
             BooleanSupplier isFinishing) {
         this.isFinishing = isFinishing;
         this.channel = channel;
         this.client = client;
         this.inbox = inbox;
         this.outbox = new BlockingSocketWriter(channel, client, limits.stall());
-        repeats = new RepeatedRefusals(inbox, outbox, isFinishing);
-        channel.pipeline().addLast(repeats, inbox);
+        this.refusals = refusals;
+        channel.pipeline().addLast(new RepeatedRefusals(refusals, inbox, outbox, isFinishing), inbox);
         this.limits = limits;
         this.handler = handler;
     }
@@ -115,7 +116,7 @@ final class HttpConnection implements Runnable {
             boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
             var exchange = new HttpExchange(request, isEncrypted, body, outbox, client, isFinishing);
             handle(exchange);
-            exchange.quickRefusal().ifPresent(refusal -> repeats.remember(request, refusal));
+            exchange.quickRefusal().ifPresent(refusal -> refusals.add(request, refusal));
             return exchange.leavesConnectionReusable();
         } finally {
             body.release();

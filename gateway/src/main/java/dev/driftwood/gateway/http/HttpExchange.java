@@ -188,6 +188,10 @@ public final class HttpExchange {
         return !isClaimed.getAndSet(true);
     }
 
+    static HttpHeaders stamped(Response response, String id) {
+        return response.headers().set("Date", HttpDates.format(Instant.now())).set(ID_HEADER, id);
+    }
+
     private HttpResponse commit(Response response) throws IOException {
         if (status != 0) {
             throw new IllegalStateException("a second response to " + head.method() + " after status " + status);
@@ -198,8 +202,7 @@ public final class HttpExchange {
         status = response.status();
         quickRefusal = response.quickRefusal();
         keepAlive = body.skipRest() && HttpUtil.isKeepAlive(head) && !isLast.getAsBoolean();
-        HttpHeaders headers =
-                response.headers().set("Date", HttpDates.format(Instant.now())).set(ID_HEADER, id);
+        HttpHeaders headers = stamped(response, id);
         if (response.body().length() == Response.UNKNOWN_LENGTH) {
             if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
                 headers.set("Transfer-Encoding", "chunked");

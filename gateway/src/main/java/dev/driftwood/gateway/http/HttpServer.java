@@ -3,6 +3,7 @@ package dev.driftwood.gateway.http;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.BudgetOwner;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.tls.Tls;
 import dev.driftwood.net.tls.UnfinishedHandshakes;
 import io.netty.bootstrap.ServerBootstrap;
@@ -61,6 +62,7 @@ public final class HttpServer implements AutoCloseable {
     private final Budget held;
 
     private final Semaphore refusals;
+    private final RecentRefusals recentRefusals = new RecentRefusals(MonotonicClock.SYSTEM);
     private final HttpHandler handler;
     private final Channel listener;
     private volatile boolean finishing;
@@ -189,7 +191,13 @@ public final class HttpServer implements AutoCloseable {
         tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
         channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder());
         var connection = new HttpConnection(
-                channel, client, inbox, limits, handler, () -> finishing || (client.isStranger() && isCrowded()));
+                channel,
+                client,
+                inbox,
+                limits,
+                handler,
+                recentRefusals,
+                () -> finishing || (client.isStranger() && isCrowded()));
         Thread.ofVirtual().name("http-connection").start(() -> {
             try (var _ = slot.get()) {
                 ScopedValue.where(BudgetOwner.CURRENT, client).run(connection);

@@ -58,6 +58,7 @@ final class InboundMessageQueue extends ChannelInboundHandlerAdapter {
     private long awaitedSince;
     private boolean isAwaited;
     private boolean isHeadNext;
+    private boolean isUnused = true;
     private volatile long awaitedNanos;
     private volatile int windowBytes = NARROW_WINDOW_BYTES;
 
@@ -92,7 +93,7 @@ final class InboundMessageQueue extends ChannelInboundHandlerAdapter {
     boolean isAwaitingRequest() {
         lock.lock();
         try {
-            return isAwaited && isHeadNext && !ended;
+            return (isUnused || (isAwaited && isHeadNext)) && !ended;
         } finally {
             lock.unlock();
         }
@@ -170,6 +171,7 @@ final class InboundMessageQueue extends ChannelInboundHandlerAdapter {
                 client.endWait();
                 awaitedNanos = awaitedNanos() + System.nanoTime() - awaitedSince;
             }
+            isUnused = false;
             messages.addLast(charge(message));
             queuedBytes += cost(messages.getLast().message());
             if (queuedBytes >= windowBytes) {

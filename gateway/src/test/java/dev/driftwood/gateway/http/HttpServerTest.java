@@ -64,13 +64,16 @@ class HttpServerTest {
         var handled = new CompletableFuture<Thread>();
         RawClient client = connect(serve(exchange -> {
             handled.complete(Thread.currentThread());
-            exchange.send(Response.of(429, "text/plain", exchange.request().body().readAllBytes())
-                    .repeatedBy((_, body) -> Optional.of(Response.of(429, "text/plain", ("quick " + body).getBytes(ISO_8859_1)))
+            exchange.send(Response.of(
+                            429, "text/plain", exchange.request().body().readAllBytes())
+                    .repeatedBy((_, body) -> Optional.of(
+                                    Response.of(429, "text/plain", ("quick " + body).getBytes(ISO_8859_1)))
                             .filter(_ -> !body.equals("p"))));
         }));
         String post = "POST /a HTTP/1.1\r\nAuthorization: one\r\nContent-Length: 1\r\n\r\n";
         List<String> replies = new ArrayList<>();
-        for (String requests : List.of(post + 1, post + 2, post + "p" + post + 3, post + 4, post.replace("one", "two") + 5)) {
+        for (String requests :
+                List.of(post + 1, post + 2, post + "p" + post + 3, post + 4, post.replace("one", "two") + 5)) {
             client.send(requests);
             for (int i = 0; i < requests.length() / post.length(); i++) {
                 replies.add(client.reply().body());

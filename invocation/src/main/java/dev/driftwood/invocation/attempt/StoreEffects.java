@@ -284,7 +284,8 @@ public final class StoreEffects {
         boolean isParked = attempt.request().getIsAsync()
                 && disksAreSlowUntil.map(Deadline::hasPassed).orElse(true)
                 && store.isAHolderStalled(name);
-        Optional<Duration> timeLeft = Optional.of(journey.timeLeftToRead()).filter(_ -> attempt.mayBeRefused() && !isParked);
+        Optional<Duration> timeLeft =
+                Optional.of(journey.timeLeftToRead()).filter(_ -> attempt.mayBeRefused() && !isParked);
         if (!store.prefetch(name, read.version(), read.offset(), expected, journey.beganAtNanos(), timeLeft)) {
             throw new ShardUnavailable(Blocked.newBuilder()
                     .setName(read.key())

@@ -146,7 +146,9 @@ public final class InvocationAdmission {
 
     /** An invocation of the module with this hash that nobody waits for. */
     public boolean admitBackground(String code) {
-        return hasRoom() && !cores.isBackgroundBehind() && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(new Kind(code, true)), TIME_TO_SEND);
+        return hasRoom()
+                && !cores.isBackgroundBehind()
+                && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(new Kind(code, true)), TIME_TO_SEND);
     }
 
     /** Whether this node can take an attempt that has been accepted already, by recovery or from another node. */

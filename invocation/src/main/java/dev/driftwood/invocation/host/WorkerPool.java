@@ -196,7 +196,8 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
         }
 
         boolean holdsBack(Attempt attempt) {
-            return waitingForIdleCores.contains(attempt) || (codes.contains(attempt.journey().code()) && !carried.contains(attempt));
+            return waitingForIdleCores.contains(attempt)
+                    || (codes.contains(attempt.journey().code()) && !carried.contains(attempt));
         }
     }
 
@@ -205,12 +206,17 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
         return new Crowding(
                 ofFunctions.codes(),
                 ofFunctions.carried(),
-                backgroundLane.waiting.stream().map(turn -> turn.attempt).filter(WorkerPool::mayWaitForAnIdleCore).collect(Collectors.toSet()));
+                backgroundLane.waiting.stream()
+                        .map(turn -> turn.attempt)
+                        .filter(WorkerPool::mayWaitForAnIdleCore)
+                        .collect(Collectors.toSet()));
     }
 
     /** The parent of a task or of a rendition may have been accepted. */
     private static boolean mayWaitForAnIdleCore(Attempt attempt) {
-        return !attempt.isAccepted() && attempt.task().isEmpty() && !attempt.request().hasCapture();
+        return !attempt.isAccepted()
+                && attempt.task().isEmpty()
+                && !attempt.request().hasCapture();
     }
 
     /** Whether few enough runs are held back for memory that the node may take more. */
@@ -247,7 +253,11 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
         startWhatFits(backgroundLane, now);
         Duration backlog = quotedWait();
         freeAt = backlog.isZero() ? null : Deadline.after(backlog);
-        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && backgroundLane.waiting.isEmpty() && heldBack.isEmpty())) {
+        if (!isTimerSet
+                && !(shortLane.waiting.isEmpty()
+                        && longLane.waiting.isEmpty()
+                        && backgroundLane.waiting.isEmpty()
+                        && heldBack.isEmpty())) {
             isTimerSet = true;
             CompletableFuture.delayedExecutor(SLICE.toNanos() / 2, TimeUnit.NANOSECONDS, Runnable::run)
                     .execute(this::onTimer);
@@ -277,8 +287,9 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
             var _ = lane.removeFirst();
         }
         if (!lane.canStartFirst(cores, now)
-                || (lane == backgroundLane && mayWaitForAnIdleCore(lane.waiting.element().attempt)
-                    && longLane.running.size() + backgroundLane.running.size() >= cores)) {
+                || (lane == backgroundLane
+                        && mayWaitForAnIdleCore(lane.waiting.element().attempt)
+                        && longLane.running.size() + backgroundLane.running.size() >= cores)) {
             return null;
         }
         GuestTurn turn = lane.removeFirst();

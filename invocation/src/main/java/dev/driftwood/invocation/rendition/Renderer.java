@@ -69,7 +69,7 @@ public final class Renderer {
                 Optional.of(order),
                 order.getTraceparent(),
                 order.getAccount(),
- new InvocationRequest.Handling(order.getIsBackground(), false, "", false));
+                new InvocationRequest.Handling(order.getIsBackground(), false, "", false));
         try (RenditionOutputTransfer.Inbox inbox = drafts.expect(request.id())) {
             // The output arrives before the invocation ends, so its end matters only if there was no output.
             Thread.startVirtualThread(() -> {

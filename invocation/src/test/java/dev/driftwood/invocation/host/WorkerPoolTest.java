@@ -25,9 +25,9 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -401,7 +401,8 @@ class WorkerPoolTest {
     private static int niceness() {
         try {
             String status = Files.readString(Path.of("/proc/thread-self/stat"));
-            return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16]);
+            return Integer.parseInt(
+                    status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16]);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

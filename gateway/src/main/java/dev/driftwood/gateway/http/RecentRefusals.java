@@ -1,0 +1,55 @@
+package dev.driftwood.gateway.http;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The refusals that a server may repeat, on any of its connections, by their requests' targets and credentials. Thread-safe. */
+final class RecentRefusals {
+    /** After that a key or a function may have changed, so a request goes the whole way again. */
+    private static final Duration MEMORY = Duration.ofSeconds(2);
+
+    private static final int MOST = 128;
+    private static final int MAX_LIKENESS_CHARS = 1024;
+
+    private final MonotonicClock clock;
+    private volatile Period period;
+
+    private record Period(Map<String, QuickRefusal> byLikeness, Deadline end) {}
+
+    RecentRefusals(MonotonicClock clock) {
+        this.clock = clock;
+        period = new Period(Map.of(), Deadline.after(clock, Duration.ZERO));
+    }
+
+    synchronized void add(HttpRequest refused, QuickRefusal refusal) {
+        if (!hasAny()) {
+            period = new Period(new ConcurrentHashMap<>(), Deadline.after(clock, MEMORY));
+        }
+        String likeness = likenessOf(refused);
+        if (likeness.length() <= MAX_LIKENESS_CHARS && period.byLikeness().size() < MOST) {
+            period.byLikeness().put(likeness, refusal);
+        }
+    }
+
+    boolean hasAny() {
+        return !period.end().hasPassed();
+    }
+
+    /** Call it only just after {@link #hasAny}. */
+    Optional<QuickRefusal> like(HttpRequest head) {
+        return Optional.ofNullable(period.byLikeness().get(likenessOf(head)));
+    }
+
+    private static String likenessOf(HttpRequest head) {
+        HttpHeaders headers = head.headers();
+        return head.method() + " " + head.uri() + "\n" + headers.getAll(HttpHeaderNames.HOST) + "\n"
+                + headers.getAll(HttpHeaderNames.AUTHORIZATION) + "\n" + headers.getAll("Prefer");
+    }
+}
