@@ -92,7 +92,7 @@ public final class AttemptHeartbeats {
         List<Attempt> here = visits.stream().map(LocalAttempt::attempt).toList();
         here.forEach(Attempt::extendTurns);
         contested.review(here, nowNanos);
-        longRuns.review(here, transport.lag().recent());
+        workers.excuseStalls(longRuns.review(here, transport.lag().recent()));
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
             Attempt attempt = localAttempt.attempt();

@@ -36,6 +36,7 @@ final class HeldBackTurns {
     private final List<GuestTurn> stalled;
     private final Map<String, PriorityQueue<GuestTurn>> heldBackByCode = new HashMap<>();
     private final Map<String, PriorityQueue<GuestTurn>> unbegunByCode = new HashMap<>();
+    Map<String, Integer> excusedStalls = Map.of();
 
     /** @param stalled the pool's own list of the turns that wait for memory */
     HeldBackTurns(int cores, TurnLane shortLane, TurnLane longLane, List<GuestTurn> stalled) {
@@ -151,7 +152,7 @@ final class HeldBackTurns {
 
     private boolean isShortOfMemory(String code) {
         return stalled.size() >= MOST_STALLED_OF_A_FUNCTION
-                && stalled.stream().filter(turn -> turn.code.equals(code)).count() >= MOST_STALLED_OF_A_FUNCTION;
+                && stalled.stream().filter(turn -> turn.code.equals(code)).count() >= MOST_STALLED_OF_A_FUNCTION + excusedStalls.getOrDefault(code, 0);
     }
 
     /** Returns whether it has to wait for others of its function, and if so keeps it until then. */

@@ -4,8 +4,10 @@ import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -28,6 +30,9 @@ final class LongRunLimiter {
     /** Each further call would only take a part of the memory that the others need in order to end. */
     static final int LEAST_PLACES_IN_A_SHORTAGE = 3;
 
+    /** While no more than one in so many lacks memory, that says nothing of the others. */
+    private static final int CALLS_FOR_A_RARE_ONE = 16;
+
     private final int places;
     private final int placesInAShortage;
     private volatile WorkerPool.Crowding crowding = new WorkerPool.Crowding(Set.of(), Set.of());
@@ -37,8 +42,9 @@ final class LongRunLimiter {
         placesInAShortage = Math.max(LEAST_PLACES_IN_A_SHORTAGE, cores);
     }
 
-    /** Call it a few times a second, from one thread. */
-    void review(List<Attempt> here, Duration lag) {
+    /** Call it a few times a second, from one thread. Returns how many calls of each function may lack memory as exceptions. */
+    Map<String, Integer> review(List<Attempt> here, Duration lag) {
+        Map<String, Integer> rareByCode = new HashMap<>();
         Set<String> codes = new HashSet<>();
         Set<Attempt> carried = new HashSet<>();
         here.stream()
@@ -48,9 +54,15 @@ final class LongRunLimiter {
                     List<Attempt> withManyEffects = calls.stream()
                             .filter(call -> call.journey().legs() >= MANY_EFFECTS)
                             .toList();
-                    if (calls.size() > placesInAShortage && calls.stream().anyMatch(LongRunLimiter::hasMetShortage)) {
+                    List<Attempt> lacking = calls.stream().filter(LongRunLimiter::hasMetShortage).toList();
+                    int rare = (int) calls.stream().filter(LongRunLimiter::holdsMemory).count() / CALLS_FOR_A_RARE_ONE;
+                    rareByCode.put(code, rare);
+                    List<Attempt> rivals = lacking.size() > rare ? calls : lacking;
+                    if (rivals.size() > placesInAShortage) {
                         codes.add(code);
-                        carried.addAll(nextOf(calls, placesInAShortage));
+                        carried.addAll(calls);
+                        rivals.forEach(carried::remove);
+                        carried.addAll(nextOf(rivals, placesInAShortage));
                     } else if (withManyEffects.size() > places && (lag.compareTo(BUSY_LAG) >= 0 || isCrowdedBy(code))) {
                         // The lag flickers, and a whole burst would be accepted in one dip.
                         codes.add(code);
@@ -58,6 +70,11 @@ final class LongRunLimiter {
                     }
                 });
         crowding = new WorkerPool.Crowding(codes, carried);
+        return rareByCode;
+    }
+
+    private static boolean holdsMemory(Attempt call) {
+        return call.lodger().filter(lease -> !lease.holdsNothing()).isPresent();
     }
 
     private static boolean hasMetShortage(Attempt call) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -217,6 +218,11 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
         return !attempt.isAccepted()
                 && attempt.task().isEmpty()
                 && !attempt.request().hasCapture();
+    }
+
+    /** So many of each function's turns may wait for memory without holding its new runs back. */
+    synchronized void excuseStalls(Map<String, Integer> byCode) {
+        heldBack.excusedStalls = byCode;
     }
 
     /** Whether few enough runs are held back for memory that the node may take more. */

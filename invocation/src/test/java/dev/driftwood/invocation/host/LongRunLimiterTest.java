@@ -69,6 +69,22 @@ class LongRunLimiterTest {
     }
 
     @Test
+    void aRareCallThatLacksMemoryHoldsBackNoneOfItsFunctionsSmallOnes(@TempDir Path folder) throws IOException {
+        List<Attempt> calls = callsWith(1);
+        try (var pool = new GuestMemoryPool(new Budget("functions", 100 << 20), new SpillFolder(folder, 0), () -> () -> {})) {
+            for (Attempt call : calls) {
+                call.lodgeWith(pool.newLodger(0, call::heapBytes));
+                assertThat(call.lodger().orElseThrow().tryReserve(512 << 10)).isTrue();
+            }
+            GuestMemoryLease huge = calls.getLast().lodger().orElseThrow();
+            huge.cancel();
+            assertThat(huge.newTask(() -> 0).tryReserve(60 << 20)).isFalse();
+
+            assertThat(acceptedAfterAReviewOf(calls, Duration.ZERO)).hasSize(100);
+        }
+    }
+
+    @Test
     @ExpectedToFail(
             issue = "A burst that runs short of memory only after it is accepted can time out",
             with = "accepted while growing")
