@@ -2,8 +2,8 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InvocationReply.Reason;
-import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;

@@ -55,10 +55,8 @@ public final class InvocationEndpoints {
     private static final Pattern PREFERS_FIRST_SEND = Pattern.compile("(?i)(^|,) *first-send *($|[,;])");
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
 
-    private static final RequestFailure FULL = ErrorCode.OVERLOADED.because(Invocations.FULL);
-
-    /** That refusal's body before and after its id, which is all that differs among thousands a second. */
-    private static final String[] FULL_AROUND_ID = withoutRecord("ID", FULL)
+    /** A full node's refusal before and after its id, which is all that differs among thousands a second. */
+    private static final String[] FULL_AROUND_ID = withoutRecord("ID", full())
             .bodyInMemory()
             .orElseThrow()
             .toStringUtf8()
@@ -115,6 +113,10 @@ public final class InvocationEndpoints {
         }
     }
 
+    private static RequestFailure full() {
+        return ErrorCode.OVERLOADED.because(Invocations.FULL);
+    }
+
     /** It keeps nothing of the request, which no budget covers any more. */
     private QuickRefusal whileFull(Endpoint.Call call) {
         String function = call.variable();
@@ -130,7 +132,7 @@ public final class InvocationEndpoints {
             String quotedId = id.map(key ->
                             '"' + new String(JsonStringEncoder.getInstance().quoteAsString(key)) + '"')
                     .orElse("null");
-            return Optional.of(FULL.toResponse(
+            return Optional.of(full().toResponse(
                     Json.CONTENT_TYPE, (FULL_AROUND_ID[0] + quotedId + FULL_AROUND_ID[1]).getBytes(UTF_8)));
         };
     }

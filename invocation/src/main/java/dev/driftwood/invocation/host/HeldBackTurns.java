@@ -152,7 +152,8 @@ final class HeldBackTurns {
 
     private boolean isShortOfMemory(String code) {
         return stalled.size() >= MOST_STALLED_OF_A_FUNCTION
-                && stalled.stream().filter(turn -> turn.code.equals(code)).count() >= MOST_STALLED_OF_A_FUNCTION + excusedStalls.getOrDefault(code, 0);
+                && stalled.stream().filter(turn -> turn.code.equals(code)).count()
+                        >= MOST_STALLED_OF_A_FUNCTION + excusedStalls.getOrDefault(code, 0);
     }
 
     /** Returns whether it has to wait for others of its function, and if so keeps it until then. */

@@ -54,8 +54,13 @@ final class LongRunLimiter {
                     List<Attempt> withManyEffects = calls.stream()
                             .filter(call -> call.journey().legs() >= MANY_EFFECTS)
                             .toList();
-                    List<Attempt> lacking = calls.stream().filter(LongRunLimiter::hasMetShortage).toList();
-                    int rare = (int) calls.stream().filter(LongRunLimiter::holdsMemory).count() / CALLS_FOR_A_RARE_ONE;
+                    List<Attempt> lacking = calls.stream()
+                            .filter(LongRunLimiter::hasMetShortage)
+                            .toList();
+                    int rare = (int) calls.stream()
+                                    .filter(LongRunLimiter::holdsMemory)
+                                    .count()
+                            / CALLS_FOR_A_RARE_ONE;
                     rareByCode.put(code, rare);
                     List<Attempt> rivals = lacking.size() > rare ? calls : lacking;
                     if (rivals.size() > placesInAShortage) {

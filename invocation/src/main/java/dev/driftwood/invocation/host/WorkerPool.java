@@ -215,7 +215,7 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
 
     /** The parent of a task or of a rendition may have been accepted. */
     private static boolean mayWaitForAnIdleCore(Attempt attempt) {
-        return !attempt.isAccepted()
+        return attempt.mayBeRefused()
                 && attempt.task().isEmpty()
                 && !attempt.request().hasCapture();
     }

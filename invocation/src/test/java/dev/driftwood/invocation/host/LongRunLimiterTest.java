@@ -71,7 +71,8 @@ class LongRunLimiterTest {
     @Test
     void aRareCallThatLacksMemoryHoldsBackNoneOfItsFunctionsSmallOnes(@TempDir Path folder) throws IOException {
         List<Attempt> calls = callsWith(1);
-        try (var pool = new GuestMemoryPool(new Budget("functions", 100 << 20), new SpillFolder(folder, 0), () -> () -> {})) {
+        try (var pool =
+                new GuestMemoryPool(new Budget("functions", 100 << 20), new SpillFolder(folder, 0), () -> () -> {})) {
             for (Attempt call : calls) {
                 call.lodgeWith(pool.newLodger(0, call::heapBytes));
                 assertThat(call.lodger().orElseThrow().tryReserve(512 << 10)).isTrue();

@@ -182,14 +182,15 @@ class StalledDiskTest {
     @Test
     void asyncCallsAreParkedForADiskThatHasStoppedWhereThoseOfWaitingClientsAreRefused() {
         ClusterFixture.assumeNetworkRights();
-        LabNode node = LAB.start(withoutReadCache(0)).deployShippedFunctions("sample").node("s0");
+        LabNode node =
+                LAB.start(withoutReadCache(0)).deployShippedFunctions("sample").node("s0");
         NodeClient client = node.client();
         List<String> names = IntStream.range(0, 40).mapToObj(i -> "cold" + i).toList();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
         names.forEach(name -> Retrying.untilOk(PATIENCE, () -> client.put("lab/" + name, new byte[MIB])));
         Function<String, Object> range = name -> Map.of("source", "lab/" + name, "offset", 0, "length", 16 << 10);
-        names.forEach(name ->
-                Retrying.untilEnded(PATIENCE, () -> client.invokeAs("warm-" + name, "sample", range.apply(name))));
+        Retrying.untilOk(PATIENCE, () -> client.put("lab/warm", new byte[MIB]));
+        Retrying.untilEnded(PATIENCE, () -> client.invokeAs("warm", "sample", range.apply("warm")));
         Function<String, String> submit =
                 name -> client.submitAs(name, "sample", range.apply(name)).state();
 
@@ -201,14 +202,17 @@ class StalledDiskTest {
                     .until(() -> client.find(names.getFirst()).state().equals("pending"));
 
             assertThat(names.stream().skip(1).map(submit).toList()).containsOnly("pending");
-            assertThat(client.invokeAs("waiting", "sample", Map.of("source", "lab/cold1", "offset", MIB / 2, "length", 16))
+            assertThat(client.invokeAs(
+                                    "waiting", "sample", Map.of("source", "lab/cold1", "offset", MIB / 2, "length", 16))
                             .status())
                     .isEqualTo(429);
         } finally {
             node.restoreDiskSpeed();
         }
 
-        assertThat(names).allMatch(name -> Retrying.untilEnded(PATIENCE, () -> client.find(name)).succeeded());
+        assertThat(names)
+                .allMatch(name ->
+                        Retrying.untilEnded(PATIENCE, () -> client.find(name)).succeeded());
     }
 
     @Test
