@@ -133,7 +133,7 @@ public final class InvocationEndpoints {
                             '"' + new String(JsonStringEncoder.getInstance().quoteAsString(key)) + '"')
                     .orElse("null");
             return Optional.of(full().toResponse(
-                    Json.CONTENT_TYPE, (FULL_AROUND_ID[0] + quotedId + FULL_AROUND_ID[1]).getBytes(UTF_8)));
+                            Json.CONTENT_TYPE, (FULL_AROUND_ID[0] + quotedId + FULL_AROUND_ID[1]).getBytes(UTF_8)));
         };
     }
 
