@@ -230,6 +230,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2041](2041-where-a-trivial-call-waits.md) | Where a trivial call waits on small, busy nodes | |
 | [3400](3400-holders-are-each-others-witnesses.md) | A shard's holders cannot be each other's witnesses | |
 | [3401](3401-ratis-stays.md) | Ratis stays, again | |
+| [3680](3680-what-an-entry-costs-is-cold-code.md) | What an entry costs is cold code | |
 | [3480](3480-one-table-of-peers.md) | One table of peers | |
 | [3710](3710-a-node-that-returns-only-follows.md) | A node that returns only follows | |
 | [3711](3711-a-silent-node-costs-half-a-second.md) | A silent node costs about half a second | |
@@ -268,6 +269,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [1862](1862-small-gets.md) | Small GETs | |
 | [1982](1982-presets.md) | Presets | |
 | [1983](1983-imgproxys-urls.md) | imgproxy's URLs | |
+| [3681](3681-a-sender-encrypts.md) | Under TLS, a sender encrypts on its own thread | |
 
 ## Testing and measuring
 

@@ -279,6 +279,11 @@ public final class RaftReplica implements AutoCloseable {
         }
     }
 
+    /** For a reader that is about to ask the leader, so that the two go on side by side. It never blocks. */
+    public void applyWhatIsPutOff() {
+        applying.applyNow();
+    }
+
     /** Whether it knows that the entry is committed. */
     public boolean hasCommitted(long index) {
         return division.getRaftLog().getLastCommittedIndex() >= index;

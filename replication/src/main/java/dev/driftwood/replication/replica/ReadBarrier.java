@@ -89,7 +89,8 @@ final class ReadBarrier {
                     && isUnchallenged(last.term(), Map.of(), deadline)
                     && raft.awaitApplied(last.index(), deadline);
         }
-        ToldTerm told = awaitTermOf(leader, deadline).orElse(ToldTerm.getDefaultInstance());
+        raft.applyWhatIsPutOff();
+ToldTerm told = awaitTermOf(leader, deadline).orElse(ToldTerm.getDefaultInstance());
         if (told.getNeedsOthers()) {
             told = RequestCoalescer.valueNow(widerRounds.call(leader, deadline)).orElse(told);
         }
