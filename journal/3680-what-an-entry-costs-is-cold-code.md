@@ -26,14 +26,14 @@ The first four were profiled together, in one window of 6 s. The host was busier
 |---|---|---|---|
 | Followers apply at the beat, and the leader keeps the effects of its trial. These two were not measured apart | The applying threads, put and call | 0.88, 1.28 ms | 0.41, 0.71 ms |
 | Neither the leader's own sync nor the spare's reply wakes Ratis's commit thread | Its wake-ups, and its CPU for a put | 3.2, 0.11 ms | 1.0, 0.05 ms |
-| A promise's own thread announces its round, and witnesses sync on platform threads | Carriers that wake carriers, put and call | 6.9, 10.0 | 3.7, 5.5 |
+| A promise's own thread announces its round, and witnesses sync on platform threads, for which the JDK wakes no spare carrier. **Removed again.** It is in f89159ae | Carriers that wake carriers, for a put. CPU of carriers and witnesses | 6.9, 1.15 ms | 3.7, 1.12 ms |
 | A disk with over 8 GiB free is looked at every 150 ms | `statfs` on carriers, for a call | 4.0 | 1.4 |
 | Under TLS a sender encrypts and writes by itself | [3681](3681-a-sender-encrypts.md) | | |
-| The log's CRC uses the processor's instruction, but for a segment's first entry | A put of 100 KB | 0.31 ms | Absent from a later profile of thumbnails |
-| Parity is made by words | The same | 0.31 ms | 0.22 ms for a thumbnail of 1,024 pixels, so any gain is unproved |
+| The log's CRC uses the processor's instruction, but for a segment's first entry | A put of 100 KB | 0.31 ms | 0.03 ms for a thumbnail of 1,024 pixels |
+| Parity is made by words | The same | 0.31 ms | 0.22 ms for that thumbnail, so any gain is unproved |
 | Names are checked without patterns or streams | A call | 0.07 ms | Not measured |
 
-The first four together, beside 30149166 in three alternating turns of 8 s, without the JIT:
+The first four together, with the one that was removed, beside 30149166 in three alternating turns of 8 s, without the JIT:
 
 | | CPU, ms | Switches | Median, ms |
 |---|---|---|---|
@@ -56,23 +56,23 @@ asks its leader, which was not timed. A new leader has as many entries to apply.
 | The appender counts the majority itself | It needs Ratis's monitor, and a leader that steps down holds that while it waits for the appender |
 | Testimony rides on an append | A leader may testify only after its own sync, which would then precede the append. And beyond 19 nodes its followers are not its witnesses |
 | Appends and testimonies are answered on the event loop | Both wait for a disk |
-| Less periodic work | It is about 0.5 ms a call here, but is a fixed 1% of a core on each node |
+| Less periodic work | It is 0.3 to 0.5 ms of a put here, but only about 1% of a core on each node |
 | Moving at `open` | It saves one request of about 15, and needs the object's size before the look-up |
 
 ## What stands in the way
 
-| A put, after | ms, scaled | |
-|---|---|---|
-| Ratis: three logs 0.6, appenders 0.45, applying threads 0.15, commits 0.05, and 0.15 on our threads | 1.4 | **Ratis is 28%.** It was 26% |
-| Witnesses: 2.9 syncs and their rounds | 0.8 | Large clusters make six |
-| Event loops and our messages | 0.9 | Twelve messages, at 0.08 ms each |
-| Machines and RocksDB | 0.5 | |
-| HTTP, routing and proposing | 0.6 | |
-| Periodic work | 0.45 | |
-| Carriers | 0.3 | |
+| A put, in ms, by the innermost frame | Before | After, scaled | Of that, the kernel |
+|---|---|---|---|
+| Ratis, with three syncs | 1.19 | 1.07 | 0.41 |
+| Our code around it | 0.31 | 0.26 | |
+| Twelve messages | 1.12 | 1.08 | 0.36 |
+| Witnesses, with three syncs, and carriers | 1.15 | 1.12 | 0.31 |
+| Machines and RocksDB | 0.89 | 0.45 | |
+| HTTP, routing and proposing | 0.58 | 0.53 | 0.05 |
+| Periodic work and the rest | 0.59 | 0.36 | |
 
-The kernel's 1.3 ms is the roofline for these messages and syncs. Half of the old cost is 2.9 ms, which leaves 1.6 for all else. Ratis and the witnesses alone take about that outside the kernel, so no trimming of the rest reaches it.
-That takes the [core of our own](3401-ratis-stays.md) that was declined, or entries that wait for company.
+**Ratis's share of a put is 22%, or 27% with our code around it.** The kernel's 1.2 ms is the roofline for these messages and syncs, and a put costs four times that. Half of the old cost is 2.9 ms, and the first four rows alone are 3.5.
+So no trimming of the rest reaches it. That takes the [core of our own](3401-ratis-stays.md) that was declined, with leaner messages, or entries that wait for company.
 
 Saturated, the same nodes served 4,600 to 4,950 small GETs a core-second at 30149166. Of 210 µs, the socket's write and HTTP's loop take 30, the read index and the queries of other holders about 50, and threads 25. Three times as many would leave 70 µs, which is less than those alone.
 The rest has no method above 9 µs. Only a second path that answers from stored responses, with a lease in place of the read index, could reach the aim. It would weaken the promise of fresh reads, so it was not built.

@@ -10,7 +10,7 @@ public enum ThreadKind {
     RAFT("[sc]\\d+-"),
     TRANSPORT("transport"),
     HTTP("http"),
-    DISK("disk-|syncing-call"),
+    DISK("disk-"),
     ROCKSDB("rocksdb"),
     JIT("C[12] Comp"),
     GC("GC |G1 |VM Thread"),

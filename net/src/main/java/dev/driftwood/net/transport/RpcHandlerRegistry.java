@@ -24,8 +24,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -40,7 +38,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
 
     private static final int UNCHARGED_REPLY_BYTES = 16 << 10;
 
-    private static final int MOST_SYNCING_THREADS = 8;
     private static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
 
     private final Map<String, RpcService<?, ?>> services = new ConcurrentHashMap<>();
@@ -55,14 +52,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
-    private final ExecutorService syncingThreads = new ThreadPoolExecutor(
-            0,
-            MOST_SYNCING_THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().name("syncing-call").daemon().factory(),
-            (answer, _) -> threads.execute(answer));
     private final InboundRpcQueue inboundRpcQueue = new InboundRpcQueue(threads, System::nanoTime);
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
     private volatile BiPredicate<Handshake.Party, Rpc<?, ?>> isRefused = (_, _) -> false;
@@ -222,10 +211,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
         }
     }
 
-    void runSyncing(Runnable answer) {
-        syncingThreads.execute(answer);
-    }
-
     /** Answers this node's own call on the caller's thread. Attachments are copied, so ownership is as over a socket. */
     @SuppressWarnings("unchecked") // An rpc's name stands for its types.
     <Q extends MessageLite, R extends MessageLite> RpcPayload<R> answerOwn(
@@ -242,7 +227,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
     /** Gives running handlers a moment. They are not interrupted, since that would close the files that they share. */
     @Override
     public void close() {
-        syncingThreads.shutdown();
         threads.shutdown();
         try {
             var _ = threads.awaitTermination(CLOSING_WAIT.toNanos(), TimeUnit.NANOSECONDS);

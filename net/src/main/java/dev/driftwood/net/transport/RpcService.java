@@ -15,19 +15,10 @@ import org.slf4j.LoggerFactory;
  * One kind of call that this node answers.
  *
  * @param onLoop if present, it answers other nodes, and {@code handler} only waits for it
- * @param syncs see {@link Transport#serveSyncing}
  */
 record RpcService<Q extends MessageLite, R extends MessageLite>(
-        Rpc<Q, R> rpc,
-        RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler,
-        Optional<AsyncRpcHandler<Q, R>> onLoop,
-        boolean syncs) {
+        Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler, Optional<AsyncRpcHandler<Q, R>> onLoop) {
     private static final Logger log = LoggerFactory.getLogger(RpcService.class);
-
-    RpcService(
-            Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler, Optional<AsyncRpcHandler<Q, R>> onLoop) {
-        this(rpc, handler, onLoop, false);
-    }
 
     static <Q extends MessageLite, R extends MessageLite> RpcService<Q, R> async(
             Rpc<Q, R> rpc, AsyncRpcHandler<Q, R> handler) {
@@ -43,15 +34,6 @@ record RpcService<Q extends MessageLite, R extends MessageLite>(
                     }
                 },
                 Optional.of(handler));
-    }
-
-    static <Q extends MessageLite, R extends MessageLite> RpcService<Q, R> syncing(
-            Rpc<Q, R> rpc, RpcHandler<Q, R> handler) {
-        return new RpcService<>(
-                rpc,
-                (request, caller) -> RpcPayload.of(handler.handle(request.message(), caller)),
-                Optional.empty(),
-                true);
     }
 
     RpcPayload<R> answer(MessageAssembler request, RpcCaller caller) throws CallFailed {

@@ -112,14 +112,6 @@ final class ServerConnection extends PeerConnection {
             answerOnLoop(call, request);
             return;
         }
-        if (request.service().syncs()) {
-            services.runSyncing(() -> reply(
-                    call,
-                    request,
-                    NO_WAIT_FOR_A_THREAD,
-                    () -> request.service().answer(request.body(), request.caller())));
-            return;
-        }
         long arrivedAt = System.nanoTime();
         services.run(request.service().rpc(), () -> answer(call, request, System.nanoTime() - arrivedAt), () -> {
             request.room().close();

@@ -119,14 +119,6 @@ public final class Transport implements AutoCloseable {
         serveParcels(rpc, (request, caller) -> RpcPayload.of(handler.handle(request.message(), caller)));
     }
 
-    /**
-     * For a handler that does little but wait for a disk. It runs on a platform thread if one is free, since the JDK wakes a spare
-     * carrier whenever a virtual thread syncs.
-     */
-    public <Q extends MessageLite, R extends MessageLite> void serveSyncing(Rpc<Q, R> rpc, RpcHandler<Q, R> handler) {
-        services.add(RpcService.syncing(rpc, handler));
-    }
-
     public <Q extends MessageLite, R extends MessageLite> void serveParcels(
             Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler) {
         services.add(new RpcService<>(rpc, handler, Optional.empty()));

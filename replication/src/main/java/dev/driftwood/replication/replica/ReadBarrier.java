@@ -90,7 +90,7 @@ final class ReadBarrier {
                     && raft.awaitApplied(last.index(), deadline);
         }
         raft.applyWhatIsPutOff();
-ToldTerm told = awaitTermOf(leader, deadline).orElse(ToldTerm.getDefaultInstance());
+        ToldTerm told = awaitTermOf(leader, deadline).orElse(ToldTerm.getDefaultInstance());
         if (told.getNeedsOthers()) {
             told = RequestCoalescer.valueNow(widerRounds.call(leader, deadline)).orElse(told);
         }

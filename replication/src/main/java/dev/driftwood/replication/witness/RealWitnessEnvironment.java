@@ -23,7 +23,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,17 +31,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The real clock, transport and disk. A witness's reply is taken on the event loop, and nearly every other callback has a virtual thread. */
+/** The real clock, transport and disk. A witness's reply is taken on the event loop, and every other callback has a virtual thread. */
 final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable {
     private static final Rpc<Testify, Witnessed> TESTIFY =
             Rpc.of("witness.testify", TrafficClass.CONSENSUS, Testify.parser(), Witnessed.parser());
     private static final Rpc<RecallRequest, Recollection> RECALL =
             Rpc.of("witness.recall", TrafficClass.CONSENSUS, RecallRequest.parser(), Recollection.parser());
-
-    private static final ScopedValue<List<Runnable>> DUE = ScopedValue.newInstance();
 
     private final Identity identity;
     private final Transport transport;
@@ -83,21 +79,13 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     }
 
     void serve(WitnessService service) {
-        transport.serveSyncing(
+        transport.serve(
                 TESTIFY,
                 (request, caller) -> answer(
                         reply -> service.testify(request, caller.deadline().remaining(), reply), caller.deadline()));
         transport.serve(
                 RECALL,
                 (request, caller) -> answer(reply -> service.recall(caller.node(), request, reply), caller.deadline()));
-    }
-
-    /** Takes a step of the protocol, and then on the same thread the first task that it has scheduled for now. The caller must hold no lock. */
-    long withItsSequel(LongSupplier step) {
-        var due = new ArrayList<Runnable>(1);
-        long result = ScopedValue.where(DUE, due).call(step::getAsLong);
-        due.forEach(this::callBack);
-        return result;
     }
 
     boolean isOpen() {
@@ -153,10 +141,6 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-        if (delay.isZero() && DUE.isBound() && DUE.get().isEmpty()) {
-            DUE.get().add(task);
-            return;
-        }
         Deadline due = Deadline.after(delay);
         Thread.startVirtualThread(() -> {
             if (!due.hasPassed()) {

@@ -107,7 +107,7 @@ public final class Witnesses implements AutoCloseable {
 
     /** Returns the round that tells of it, which may be long past. */
     public long beginTelling(Progress synced, Duration roundGap) {
-        return node.withItsSequel(() -> protocol.promise(synced, roundGap));
+        return protocol.promise(synced, roundGap);
     }
 
     public boolean awaitConfirmed(long round, Deadline deadline) {
