@@ -193,6 +193,7 @@ public final class InvocationService implements AutoCloseable {
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
+        store.whenParked(admission::forget);
         var completionNotifier = new CompletionNotifier(transport, ended -> {
             admission.learnFrom(ended);
             statistics.countEnded(ended);

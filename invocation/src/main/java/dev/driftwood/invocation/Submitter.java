@@ -159,7 +159,7 @@ record Submitter(
 
     /**
      * Starts a rival to an attempt that is overdue, in case that is lost, or is stuck on a slow node or disk. Home lets only
-     * one of them commit, as with any two attempts. A hedge is background work: when the cluster is busy,
+     * one of them commit, as with any two attempts. A hedge takes only an idle core: when the cluster is busy,
      * attempts are slow because they queue, and doubling them would only lengthen the queue.
      *
      * @param isLost whether the attempt's node has fallen silent. The hedge then doubles nothing, and is admitted as a retry
@@ -171,7 +171,7 @@ record Submitter(
         if (cpu.isPositive()
                 && !isHeldBack(request)
                 && waiter.takeHedge(
-                        () -> isLost ? host.admitRetry(cpu) : host.admitBackground(code) && speculation.tryHedge(cpu))
+                        () -> isLost ? host.admitRetry(cpu) : host.admitHedge(code) && speculation.tryHedge(cpu))
                 && send.prepareHedge()) {
             host.startHedge(
                     request,

@@ -33,7 +33,7 @@ public final class AdmissionController {
     /** For work that comes all at once, and must leave callers about half of the cores. */
     private static final double HORIZON_BESIDE_CALLERS = 0.15;
 
-    /** A burst becomes a flood by degrees, as the share of refusals rises to this. */
+    /** A burst becomes a flood by degrees, as the share of refusals rises to this, or as the queue at the cores lasts. */
     private static final double REFUSED_IN_A_FLOOD = 0.25;
 
     /** A long call takes one core, however long it is. With this share of the horizon each, there are enough to keep the cores busy. */
@@ -50,6 +50,12 @@ public final class AdmissionController {
     /** A dead shard or a slow disk delays some calls. Only a queue delays nearly all. */
     private static final double SLOW_SHARE_OF_A_QUEUE = 0.75;
 
+    /** Bursts keep calls waiting for cores for no more of the time than this. */
+    private static final double SLOW_SHARE_OF_A_BURST = 0.5;
+
+    private static final double SHARE_BY_CHANCE = 0.02;
+    private static final Duration MEMORY_OF_QUEUES = Duration.ofSeconds(2);
+
     /** Messages wait this long for a thread only on a node that is cold or crowded, where perhaps no call ends at all. */
     private static final Duration LAG_OF_A_QUEUE = Duration.ofMillis(10);
 
@@ -61,6 +67,9 @@ public final class AdmissionController {
 
     /** The same for slow endings, in seconds of work. */
     static final double WORK_THAT_PROVES_LITTLE = 0.005;
+
+    /** Every gateway gains alike and loses in proportion, which evens out their shares. */
+    private static final double TRUST_REGAINED_IN_A_FLOOD = 0.2;
 
     private static final double OVERDUE_SHARE_WHEN_BEHIND = 0.1;
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(50);
@@ -79,6 +88,7 @@ public final class AdmissionController {
     private final RecentShare refused;
     private final RecentShare refusedOfLongCalls;
     private final DecayingCount onTheirWay;
+    private final RecentShare queuedAtCores;
     private long reviewedAt;
     private boolean isLagging;
     private boolean areCallsSlow;
@@ -92,6 +102,7 @@ public final class AdmissionController {
         this.nanoTime = nanoTime;
         reviewedAt = nanoTime.getAsLong();
         onTheirWay = new DecayingCount(TIME_TO_ASK, reviewedAt);
+        queuedAtCores = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
         refused = new RecentShare(RecentShare.MEMORY, CALLS_THAT_PROVE_LITTLE, reviewedAt);
@@ -173,6 +184,12 @@ public final class AdmissionController {
         waitForCore = wait;
     }
 
+    /** Whether calls have lately waited long for this node's cores, or been refused. */
+    public synchronized boolean hasLatelyQueued() {
+        long now = review();
+        return queuedAtCores.at(now) + refused.at(now) > SHARE_BY_CHANCE;
+    }
+
     public synchronized int unfinishedOf(AdmissionFlow flow) {
         return unfinished.accountOf(flow, review()).unfinished();
     }
@@ -192,7 +209,13 @@ public final class AdmissionController {
         double demand = own.demand;
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
-        double flood = Math.min(1, Math.max(refusalsOf(work).at(now) / REFUSED_IN_A_FLOOD, surge));
+        double flood = Math.min(
+                1,
+                Math.max(
+                        NodePace.isLong(work)
+                                ? refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD
+                                : floodOfFrequentCalls(now),
+                        surge));
         double horizon = switch (kind) {
             case RETRY -> HORIZON_BESIDE_CALLERS;
             case BACKGROUND -> hasCallers() ? HORIZON_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
@@ -203,6 +226,10 @@ public final class AdmissionController {
         double ownWork = own.work(most, mostOfOverdue(own, most, own.slow.at(now) > SLOW_SHARE_OF_A_QUEUE));
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
+        }
+        if (kind == Kind.HOT_OBJECT && own.isMostlyOverdue()) {
+            // Its holders are full, which no pace of this node shows.
+            return false;
         }
         double counted = ownWork + unseenWork;
         for (FlowAccount other : unfinished.flows()) {
@@ -219,6 +246,13 @@ public final class AdmissionController {
         return counted < bound + DEVIATIONS * (1 - 0.75 * flood) * Math.sqrt(bound * weight)
                 || (kind != Kind.HOT_OBJECT
                         && ownWork + weight < bound / (2 * unfinished.flows().size()));
+    }
+
+    /** Every gateway sees a lasting queue at the cores. Going by refusals alone, those that had none would keep the others' share. */
+    private double floodOfFrequentCalls(long now) {
+        double lasting =
+                (queuedAtCores.at(now) - SLOW_SHARE_OF_A_BURST) / (SLOW_SHARE_OF_A_QUEUE - SLOW_SHARE_OF_A_BURST);
+        return Math.max(refused.at(now) / REFUSED_IN_A_FLOOD, lasting);
     }
 
     private RecentShare refusalsOf(double work) {
@@ -253,8 +287,10 @@ public final class AdmissionController {
             return now;
         }
         isLagging = schedulingDelay.get().compareTo(LAG_OF_A_QUEUE) >= 0;
+        queuedAtCores.add(secondsOf(waitForCore) > SLOW_AFTER, secondsOf(REVIEW_INTERVAL), now);
         areCallsSlow = slow.at(now) > SLOW_SHARE_OF_A_QUEUE;
-        double flood = Math.min(1, Math.max(refused.at(now), refusedOfLongCalls.at(now)) / REFUSED_IN_A_FLOOD);
+        double flood =
+                Math.min(1, Math.max(floodOfFrequentCalls(now), refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD));
         areCoresBehind = secondsOf(waitForCore) > horizonAt(flood);
         unfinished.age(horizonAt(flood), now);
         double all = 0;
@@ -271,7 +307,7 @@ public final class AdmissionController {
         if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && sureness > OVERDUE_SHARE_WHEN_BEHIND) {
             pace.loseTrust(sureness * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
         } else {
-            pace.regainTrust(elapsed * (1 - flood));
+            pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood));
         }
         reviewedAt = now;
         return now;

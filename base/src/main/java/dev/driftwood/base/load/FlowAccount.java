@@ -56,6 +56,10 @@ final class FlowAccount {
         return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEachOverdue);
     }
 
+    boolean isMostlyOverdue() {
+        return overdue.count + stuck.count > inTime.count + 1;
+    }
+
     int unfinished() {
         return inTime.count + overdue.count + stuck.count;
     }

@@ -38,6 +38,24 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aPauseOfTheNodeRefusesNothing() {
+        lag = Duration.ofMillis(400);
+        now += lag.toNanos();
+
+        assertThat(admitted(FLOOD, 200)).isEqualTo(200);
+    }
+
+    @Test
+    void aHotObjectWhoseCallsAreOverdueGetsNoMoreThoughThisNodeIsIdle() {
+        var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
+        admitted(viral, 10);
+        now += Duration.ofSeconds(1).toNanos();
+
+        assertThat(admitted(viral, 10)).isZero();
+        assertThat(admitted(BYSTANDER, 10)).isEqualTo(10);
+    }
+
+    @Test
     void aLaggingNodeWhereNothingEndsTakesNoMore() {
         lag = Duration.ofMillis(100);
         admitted(FLOOD, 1000);

@@ -1,12 +1,17 @@
 package dev.driftwood.base.load;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import dev.driftwood.base.load.QueueingModel.Call;
 import dev.driftwood.base.load.QueueingModel.Source;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,11 +22,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The controller on every node of a cluster at once, against floods, surges and slow nodes. */
 class AdmissionSimulationTest {
     private static final int SMALL = 5;
+    private static final int LIGHT_THUMBNAIL = 40;
     private static final int THUMBNAIL = 100;
     private static final int TRANSCODE = 3000;
     private static final int SECONDS = 20;
+    private static final int NODES = 12;
 
-    private final QueueingModel cluster = new QueueingModel(12, 1);
+    private QueueingModel cluster = new QueueingModel(NODES, 2, 1);
 
     @ParameterizedTest
     @CsvSource({"5, 1.3", "5, 2", "5, 10", "100, 1.3", "100, 2", "100, 10", "100, 50", "3000, 1.3", "3000, 10"})
@@ -37,10 +44,78 @@ class AdmissionSimulationTest {
     @CsvSource({"5, 0.33", "5, 3", "100, 0.5", "100, 2"})
     void aFloodIsServedAtTheTrueCapacityThoughEveryWeightIsWrong(int millis, double speed) {
         Source flood = source("flood", Kind.FUNCTION, millis, _ -> 3 * speed);
-        cluster.changeSpeed(speed, 0);
+        cluster.changeSpeed(NODES, speed, 0);
         cluster.run(SECONDS, flood);
 
         assertThat(servedOnTime(5, SECONDS, flood)).isGreaterThan(0.9 * speed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 1.1", "12, 2", "12, 10", "12, 50", "3, 10", "100, 10"})
+    void aFloodSettlesWithTheCoresFullAndTheQueuesShort(int nodes, double timesCapacity) {
+        cluster = new QueueingModel(nodes, 2, 1);
+        Source flood = source("flood", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> timesCapacity);
+        cluster.run(SECONDS, flood);
+
+        assertThat(servedOnTime(0, SECONDS, flood)).isGreaterThan(0.85);
+        assertThat(servedOnTime(SECONDS / 2, SECONDS, flood)).isGreaterThan(0.95);
+        assertSteady(flood, 0.6);
+    }
+
+    /** The platform's share makes calls dearer than their weights. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1.02, 1.1, 1.5, 2.2})
+    void justAboveCapacityEachOfManyGatewaysGetsItsShareAndFewCallsAreLate(double timesCapacity) {
+        double speed = 0.65;
+        cluster = new QueueingModel(240, 8, 1);
+        cluster.changeSpeed(240, speed, 0);
+        Source flood = source("flood", Kind.FUNCTION, THUMBNAIL, _ -> timesCapacity * speed);
+        cluster.run(2 * SECONDS, flood);
+
+        List<Call> admitted = cluster.calls(Call::isAdmitted, SECONDS / 2, 2 * SECONDS);
+        LongSummaryStatistics shares =
+                admitted.stream().collect(groupingBy(Call::gateway, counting())).values().stream()
+                        .mapToLong(Long::longValue)
+                        .summaryStatistics();
+        assertThat((double) shares.getMin()).isGreaterThan(0.7 * shares.getAverage());
+        assertThat(servedOnTime(0, 2 * SECONDS, flood)).isGreaterThan(0.95 * speed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void nothingIsRefusedNearTheCapacity(int seed) {
+        cluster = new QueueingModel(NODES, 2, seed);
+        Source load = source("load", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.95);
+        cluster.run(3 * SECONDS, load);
+
+        assertThat(shareOnTime(0, 3 * SECONDS, load)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, true", "12, false", "100, true"})
+    void aSurgeCostsOtherFlowsNothingEvenInItsFirstSecond(int nodes, boolean hasFewHolders) {
+        cluster = new QueueingModel(nodes, 2, 2);
+        Source usual = source("usual", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.3);
+        var surge = new Source(
+                new AdmissionFlow("viral", Kind.HOT_OBJECT),
+                usual.cpu(),
+                hasFewHolders,
+                second -> second < 5 ? 0 : 6000);
+        cluster.run(SECONDS, usual, surge);
+
+        assertThat(shareOnTime(0, SECONDS, usual)).isEqualTo(1);
+    }
+
+    @Test
+    void oneNodeThatSlowsDownTenfoldCostsOnlyItsOwnCapacity() {
+        Source load = source("load", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.8);
+        cluster.changeSpeed(1, 0.1, 2);
+        cluster.changeSpeed(1, 1, SECONDS);
+        cluster.run(SECONDS + 10, load);
+
+        assertThat(admitted(10, SECONDS, load)).isCloseTo(0.8, withinPercentage(10));
+        assertThat(cluster.calls(call -> call.took() > 3, 0, SECONDS)).isEmpty();
+        assertThat(shareOnTime(SECONDS + 3, SECONDS + 10, load)).isEqualTo(1);
     }
 
     @Test
@@ -118,8 +193,8 @@ class AdmissionSimulationTest {
     @Test
     void whenNodesSlowDownTenfoldAdmissionFollowsAndReturnsAfterwards() {
         Source load = source("load", Kind.FUNCTION, SMALL, _ -> 0.8);
-        cluster.changeSpeed(0.1, 2);
-        cluster.changeSpeed(1, SECONDS);
+        cluster.changeSpeed(NODES, 0.1, 2);
+        cluster.changeSpeed(NODES, 1, SECONDS);
         cluster.run(SECONDS + 10, load);
 
         assertThat(servedOnTime(14, SECONDS, load)).isGreaterThan(0.09);
@@ -144,6 +219,7 @@ class AdmissionSimulationTest {
         var job = new Source(
                 AdmissionFlow.BACKGROUND,
                 Duration.ofMillis(millis),
+                false,
                 _ -> Math.max(500, 2 * cluster.capacityFor(Duration.ofMillis(millis))));
         cluster.run(2 * SECONDS, callers, job);
 
@@ -151,11 +227,24 @@ class AdmissionSimulationTest {
         assertThat(admitted(0, 2 * SECONDS, job)).isGreaterThan(0.9 * (1 - callersShare));
     }
 
+    /** The mean time of each half second's calls stays in a narrow band, so the queues neither run dry nor swing. */
+    private void assertSteady(Source source, double belowSeconds) {
+        DoubleSummaryStatistics times = IntStream.range(SECONDS, 2 * SECONDS - 2)
+                .mapToObj(half -> cluster.calls(
+                        call -> call.isAdmitted() && call.source().equals(source), half / 2.0, (half + 1) / 2.0))
+                .mapToDouble(calls ->
+                        calls.stream().mapToDouble(Call::took).average().orElse(0))
+                .summaryStatistics();
+        assertThat(times.getMax()).isLessThan(belowSeconds);
+        assertThat(times.getMin()).isGreaterThan(0.6 * times.getMax());
+    }
+
     private Source source(String name, Kind kind, int millis, DoubleUnaryOperator shareOfCapacityAt) {
         Duration cpu = Duration.ofMillis(millis);
         return new Source(
                 new AdmissionFlow(name, kind),
                 cpu,
+                false,
                 second -> shareOfCapacityAt.applyAsDouble(second) * cluster.capacityFor(cpu));
     }
 

@@ -13,19 +13,19 @@ import java.util.stream.IntStream;
 
 /**
  * A cluster as queues on simulated time, with a real {@link AdmissionController} on each node. A call that is admitted joins the
- * shortest queue of three nodes, where short calls pass long ones, and get half of the cores beside them.
+ * shortest queue of three nodes, where short calls pass long ones, and get half of the cores beside them. As in a real node, other
+ * calls likewise pass a surge at its holders.
  */
 final class QueueingModel {
-    static final int CORES = 2;
-
     private static final int HOLDERS = 3;
     private static final double SECONDS_TO_COMMIT = 0.03;
     private static final Duration SHORT = Duration.ofMillis(20);
 
-    record Source(AdmissionFlow flow, Duration cpu, DoubleUnaryOperator perSecondAt) {}
+    /** @param hasFewHolders whether all its calls run on the same three nodes */
+    record Source(AdmissionFlow flow, Duration cpu, boolean hasFewHolders, DoubleUnaryOperator perSecondAt) {}
 
     /** Times are in seconds. */
-    record Call(Source source, double sentAt, boolean isAdmitted, double took) {
+    record Call(Source source, int gateway, double sentAt, boolean isAdmitted, double took) {
         boolean isOnTime() {
             return isAdmitted && took < Math.max(1, 3e-9 * (double) source.cpu().toNanos());
         }
@@ -34,9 +34,10 @@ final class QueueingModel {
     private record Event(long at, Runnable action) {}
 
     private final class Node {
-        final AdmissionController admission = new AdmissionController(CORES, () -> Duration.ZERO, () -> now);
+        final AdmissionController admission = new AdmissionController(cores, () -> Duration.ZERO, () -> now);
         long freeOfShortCallsAt;
         long freeAt;
+        double speed = 1;
 
         long backlog(boolean isShort) {
             return Math.max(0, (isShort ? freeOfShortCallsAt : freeAt) - now);
@@ -47,23 +48,25 @@ final class QueueingModel {
     private final List<Node> nodes;
     private final List<Call> calls = new ArrayList<>();
     private final SplittableRandom random;
-    private double speed = 1;
+    private final int cores;
     private double stalledShare;
+    private boolean hasSurgeOnFewHolders;
     private long now;
 
-    QueueingModel(int nodeCount, long seed) {
+    QueueingModel(int nodeCount, int cores, long seed) {
+        this.cores = cores;
         random = new SplittableRandom(seed);
         nodes = IntStream.range(0, nodeCount).mapToObj(_ -> new Node()).toList();
     }
 
     /** Calls a second of this cost that would just fill every core. */
     double capacityFor(Duration cpu) {
-        return nodes.size() * CORES * 1e9 / (double) cpu.toNanos();
+        return nodes.size() * cores * 1e9 / (double) cpu.toNanos();
     }
 
     /** Admission is not told, and goes on weighing calls as before. */
-    void changeSpeed(double to, double atSecond) {
-        after(nanos(atSecond), () -> speed = to);
+    void changeSpeed(int ofNodes, double to, double atSecond) {
+        after(nanos(atSecond), () -> nodes.subList(0, ofNodes).forEach(node -> node.speed = to));
     }
 
     /** So many of the calls wait for ten seconds, and use no core meanwhile. */
@@ -73,6 +76,7 @@ final class QueueingModel {
 
     void run(int seconds, Source... sources) {
         for (Source source : sources) {
+            hasSurgeOnFewHolders |= source.hasFewHolders();
             sendNext(source, nanos(seconds));
         }
         while (!events.isEmpty()) {
@@ -101,33 +105,34 @@ final class QueueingModel {
     }
 
     private void send(Source source) {
-        Node node = nodes.get(random.nextInt(nodes.size()));
-        AdmissionController gateway = node.admission;
-        gateway.noteWaitForCore(Duration.ofNanos(node.backlog(false)));
+        int gateway = random.nextInt(nodes.size());
+        Node node = nodes.get(gateway);
+        node.admission.noteWaitForCore(Duration.ofNanos(node.backlog(false)));
         double sentAt = (double) now / 1e9;
         var call = new Object();
-        if (gateway.admit(source.flow(), source.cpu(), call)) {
-            double took = SECONDS_TO_COMMIT + compute(source.cpu()) + (random.nextDouble() < stalledShare ? 10 : 0);
-            calls.add(new Call(source, sentAt, true, took));
-            after(nanos(took), () -> gateway.release(call, true));
+        if (node.admission.admit(source.flow(), source.cpu(), call)) {
+            double took = SECONDS_TO_COMMIT + compute(source) + (random.nextDouble() < stalledShare ? 10 : 0);
+            calls.add(new Call(source, gateway, sentAt, true, took));
+            after(nanos(took), () -> node.admission.release(call, true));
         } else {
-            calls.add(new Call(source, sentAt, false, 0));
+            calls.add(new Call(source, gateway, sentAt, false, 0));
         }
     }
 
     /** Returns the seconds until it is done. */
-    private double compute(Duration cpu) {
-        boolean isShort = cpu.compareTo(SHORT) < 0;
-        int first = random.nextInt(nodes.size());
+    private double compute(Source source) {
+        Duration cpu = source.cpu();
+        boolean isShort = cpu.compareTo(SHORT) < 0 || (hasSurgeOnFewHolders && !source.hasFewHolders());
+        int first = source.hasFewHolders() ? 0 : random.nextInt(nodes.size());
         Node holder = IntStream.range(first, first + HOLDERS)
                 .mapToObj(n -> nodes.get(n % nodes.size()))
                 .min(comparingLong(node -> node.backlog(isShort)))
                 .orElseThrow();
         long queueing = holder.backlog(isShort);
-        long work = (long) ((double) cpu.toNanos() * random.nextDouble(0.5, 1.5) / speed);
+        long work = (long) ((double) cpu.toNanos() * random.nextDouble(0.5, 1.5) / holder.speed);
         int lanes = holder.backlog(false) > queueing + SHORT.toNanos() ? 2 : 1;
-        holder.freeOfShortCallsAt = now + holder.backlog(true) + (isShort ? lanes * work / CORES : 0);
-        holder.freeAt = now + holder.backlog(false) + work / CORES;
+        holder.freeOfShortCallsAt = now + holder.backlog(true) + (isShort ? lanes * work / cores : 0);
+        holder.freeAt = now + holder.backlog(false) + work / cores;
         return (double) (queueing + work) / 1e9;
     }
 

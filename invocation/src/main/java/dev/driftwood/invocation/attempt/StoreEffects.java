@@ -20,6 +20,7 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Prefix;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
@@ -42,6 +43,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -72,6 +74,7 @@ public final class StoreEffects {
     private final ShardCircuitBreaker breaker;
     private final Budget memory;
     private final AtomicInteger stalledReads = new AtomicInteger();
+    private volatile Consumer<Request> onParked = _ -> {};
     private volatile Optional<Deadline> disksAreSlowUntil = Optional.empty();
 
     public StoreEffects(ObjectCalls store, ShardCircuitBreaker breaker, Budget memory) {
@@ -86,6 +89,11 @@ public final class StoreEffects {
         } catch (InvalidNameException _) {
             return Optional.empty();
         }
+    }
+
+    /** A call that is parked for a disk is bounded by {@link #hasRoomToWait}, and should take no other place. */
+    public void whenParked(Consumer<Request> listener) {
+        onParked = listener;
     }
 
     /** Reads that wait for stalled disks all fall due at once, and a core must then finish its part in a few seconds. */
@@ -292,6 +300,8 @@ public final class StoreEffects {
                     .setKeyHash(name.hash().value())
                     .setIsOverloaded(true)
                     .build());
+        } else if (isParked) {
+            onParked.accept(attempt.request());
         }
     }
 

@@ -83,6 +83,10 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     }
 
     @Override
+    public boolean admitHedge(String code) {
+        return admission.admitHedge(code);
+    }
+
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }

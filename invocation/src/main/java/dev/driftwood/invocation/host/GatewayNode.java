@@ -11,7 +11,7 @@ public interface GatewayNode extends PendingSubmission.Runner {
     /** Starts a rival to the send's attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
     void startHedge(Request request, Duration age, PackedEarlyStart terms);
 
-    boolean admitBackground(String code);
+    boolean admitHedge(String code);
 
     boolean admitRetry(Duration cpu);
 

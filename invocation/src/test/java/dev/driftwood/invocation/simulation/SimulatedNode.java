@@ -298,7 +298,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     @Override
-    public boolean admitBackground(String code) {
+    public boolean admitHedge(String code) {
         return true;
     }
 
