@@ -236,6 +236,9 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3711](3711-a-silent-node-costs-half-a-second.md) | A silent node costs about half a second | |
 | [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work | |
 | [3620](3620-calls-that-only-wait-filled-the-bound.md) | Calls that only waited filled the bound | |
+| [3621](3621-a-refusal-on-the-event-loop.md) | A refusal on the event loop | |
+| [3622](3622-background-work-and-parked-calls.md) | Background work, and parked calls | |
+| [3623](3623-gateways-shared-a-full-cluster-unevenly.md) | Gateways shared a full cluster unevenly | |
 | [3770](3770-shards-split-by-size-and-load.md) | Shards split by their size and their load | |
 | [3771](3771-a-sweep-remembers-which-shards-have-answered.md) | A sweep remembers which shards have answered | |
 | [3772](3772-what-a-node-keeps-for-each-peer-and-shard.md) | What a node keeps for each peer and each shard | |

@@ -2,6 +2,8 @@ package dev.driftwood.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.GuestThread;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,21 @@ class FifoVirtualThreadSchedulerTest {
             boolean wereServed = served.await(60, TimeUnit.SECONDS);
             over = true;
             assertThat(wereServed).isTrue();
+        }
+    }
+
+    @Test
+    void noCarrierIsStartedByAGuestWhoseNicenessItWouldInherit() {
+        var starter = new CompletableFuture<Thread>();
+        try (var scheduler = new FifoVirtualThreadScheduler(1, pool -> {
+            starter.complete(Thread.currentThread());
+            return ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+        })) {
+            GuestThread.backgroundFactory("guest")
+                    .newThread(() -> scheduler.execute(() -> {}))
+                    .start();
+
+            assertThat(starter.join()).isNotInstanceOf(GuestThread.class);
         }
     }
 

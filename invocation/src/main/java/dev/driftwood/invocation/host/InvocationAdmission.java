@@ -146,6 +146,7 @@ public final class InvocationAdmission {
 
     /** An invocation of the module with this hash that nobody waits for. */
     public boolean admitBackground(String code) {
+        controller.noteWaitForCore(cores.waitFor(false));
         return hasRoom()
                 && !cores.isBackgroundBehind()
                 && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(new Kind(code, true)), TIME_TO_SEND);
@@ -153,7 +154,9 @@ public final class InvocationAdmission {
 
     /** A rival to a call that is only slow. A core that is idle for a moment between queues will not do. */
     boolean admitHedge(String code) {
-        return cores.waitFor(false).isZero() && !controller.hasLatelyQueued() && admitBackground(code);
+        Duration wait = cores.waitFor(false);
+        controller.noteWaitForCore(wait);
+        return !controller.hasLatelyQueued() && wait.isZero() && admitBackground(code);
     }
 
     /** Whether this node can take an attempt that has been accepted already, by recovery or from another node. */
