@@ -66,12 +66,14 @@ INCLUDES_picture := $(READING_PICTURES) avif
 INCLUDES_sound := ffmpeg opusenc opus mp3lame
 INCLUDES_video := ffmpeg openh264
 
+DECODER_CHECKS := $(BUILD)/checks/hevc_still $(BUILD)/checks/clip_frames
+
 .PHONY: all sdk scripts native tested prefixes
 all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 scripts: $(BUILD)/sdk/javascript.wasm $(BUILD)/sdk/javascript-pictures.wasm
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
-tested: $(BUILD)/checks/inflate.wasm $(BUILD)/checks/hevc_still $(BUILD)/examples/sql.wasm $(PROGRAMS:%=$(BUILD)/examples/%.wasm)
+tested: $(BUILD)/checks/inflate.wasm $(DECODER_CHECKS) $(BUILD)/examples/sql.wasm $(PROGRAMS:%=$(BUILD)/examples/%.wasm)
 
 # Codecs are slow to build and rarely change, so checkouts share them, each under a hash of its recipe.
 
@@ -145,7 +147,7 @@ $(BUILD)/functions/%.wasm: entry/main.c $$(addprefix $(WASM)/shipped/,$$(addsuff
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # The picture library of the SDK is one archive, which holds its codecs too.
-$(BUILD)/sdk/libdriftwood_picture.a: $(filter $(addprefix $(WASM)/media/,hevc/% io/% picture/%),$(MEDIA:%=$(WASM)/%)) \
+$(BUILD)/sdk/libdriftwood_picture.a: $(filter $(addprefix $(WASM)/media/,coding/% hevc/% io/% picture/%),$(MEDIA:%=$(WASM)/%)) \
     | $(call prefixes,$(CODECS_thumbnail))
 	mkdir -p $(@D)
 	rm -f $@ && llvm-ar-19 qcsL $@ $^ $(patsubst %,%/lib/*.a,$|)
@@ -197,10 +199,17 @@ $(BUILD)/native/%: $(NATIVE)/shipped/%.o $(NATIVE)/native/host.o $(NATIVE)/libme
 	echo "  native  $*" >&2
 	clang-19 -Wl,--wrap=main $^ $(call libraries,$*) -lm -o $@
 
-$(BUILD)/checks/hevc_still: checks/hevc_still.c $(wildcard media/hevc/*.c) media/io/memory.c $(RULES) $(NATIVE_VECTORS)
+SANITIZED := $(BUILD)/objects/sanitized
+SANITIZED_CC = clang-19 $(CFLAGS) $(NATIVE_PROCESSOR) -Inative -Isdk -g -fsanitize=address,undefined -fno-sanitize-recover=all
+
+$(SANITIZED)/%.o: %.c $(RULES) $(NATIVE_VECTORS) checks/mutation.h
 	mkdir -p $(@D)
-	clang-19 $(CFLAGS) $(NATIVE_PROCESSOR) -Inative -Isdk -g -fsanitize=address,undefined -fno-sanitize-recover=all \
-	  $(filter checks/%.c media/%.c,$^) $(LIBRARIES_ffmpeg:%=-l%) -o $@
+	$(SANITIZED_CC) -c $< -o $@
+
+$(DECODER_CHECKS): $(BUILD)/%: $(SANITIZED)/%.o \
+    $(addprefix $(SANITIZED)/,$(filter media/coding/% media/h264/% media/hevc% media/io/memory.o,$(MEDIA)))
+	mkdir -p $(@D)
+	$(SANITIZED_CC) $^ $(LIBRARIES_ffmpeg:%=-l%) -o $@
 
 $(BUILD)/checks/inflate.wasm: checks/inflate.c $(RULES) | $(PREFIX_z)
 	mkdir -p $(@D)

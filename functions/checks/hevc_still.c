@@ -9,17 +9,7 @@
 #include <libavformat/avformat.h>
 
 #include "hevc/still.h"
-
-typedef enum { SAME, DECLINED, DIFFERENT } verdict;
-
-// The decoder calls this only if memory runs out.
-void dw_host_fail(void) { abort(); }
-
-static void require(bool condition, const char *what) {
-  if (condition) return;
-  fprintf(stderr, "FFmpeg cannot %s\n", what);
-  exit(1);
-}
+#include "mutation.h"
 
 static bool has_same_pixels(const hevc_picture *ours, const AVFrame *theirs) {
   if (ours->width != theirs->width || ours->height != theirs->height) return false;
@@ -32,7 +22,7 @@ static bool has_same_pixels(const hevc_picture *ours, const AVFrame *theirs) {
   return true;
 }
 
-static bool has_same_colours(hevc_colours ours, const AVFrame *theirs) {
+static bool has_same_colours(coded_appearance ours, const AVFrame *theirs) {
   return ours.primaries == (int)theirs->color_primaries && ours.transfer == (int)theirs->color_trc &&
          ours.matrix == (int)theirs->colorspace && ours.full_range == (theirs->color_range == AVCOL_RANGE_JPEG);
 }
@@ -41,11 +31,11 @@ static int64_t most_pixels(const AVCodecParameters *track) { return (track->widt
 
 static verdict compare(AVCodecContext *decoder, const AVCodecParameters *track, const AVPacket *packet) {
   hevc_picture ours;
-  hevc_bytes configuration = {track->extradata, track->extradata_size}, data = {packet->data, packet->size};
+  coded_bytes configuration = {track->extradata, track->extradata_size}, data = {packet->data, packet->size};
   if (!hevc_still_decode(configuration, data, most_pixels(track), HEVC_MAX_QP, &ours)) return DECLINED;
   AVFrame *theirs = av_frame_alloc();
   avcodec_flush_buffers(decoder);
-  require(avcodec_send_packet(decoder, packet) == 0 && avcodec_send_packet(decoder, NULL) == 0 &&
+  expect(avcodec_send_packet(decoder, packet) == 0 && avcodec_send_packet(decoder, NULL) == 0 &&
               avcodec_receive_frame(decoder, theirs) == 0,
           "decode a frame");
   bool is_same = has_same_pixels(&ours, theirs) && has_same_colours(ours.colours, theirs);
@@ -53,27 +43,10 @@ static verdict compare(AVCodecContext *decoder, const AVCodecParameters *track, 
   return is_same ? SAME : DIFFERENT;
 }
 
-// The copy has no spare bytes, so that the sanitizer sees any read past its end. Headers get a good share of the
-// changes.
-static hevc_bytes copy_of(const uint8_t *bytes, size_t length, bool is_mutated) {
-  enum { HEADER_BYTES = 24 };
-  if (is_mutated && random() % 8 == 0) length = 1 + random() % length;
-  uint8_t *copy = memcpy(malloc(length), bytes, length);
-  for (int changes = is_mutated ? 1 + random() % 3 : 0; changes > 0; changes--) {
-    size_t at = random() % (random() % 4 == 0 && length > HEADER_BYTES ? HEADER_BYTES : length);
-    switch (random() % 8) {
-      case 0: memset(copy + at, random() % 2 ? 0 : 0xFF, length - at); break;
-      case 1: copy[at] = random(); break;
-      default: copy[at] ^= 1 << random() % 8;
-    }
-  }
-  return (hevc_bytes){copy, length};
-}
-
 static bool accepts_a_mutation(const AVCodecParameters *track, const AVPacket *packet) {
   bool is_in_configuration = random() % 3 == 0;
-  hevc_bytes configuration = copy_of(track->extradata, track->extradata_size, is_in_configuration);
-  hevc_bytes data = copy_of(packet->data, packet->size, !is_in_configuration);
+  coded_bytes configuration = copy_of(track->extradata, track->extradata_size, is_in_configuration);
+  coded_bytes data = copy_of(packet->data, packet->size, !is_in_configuration);
   hevc_picture ours;
   bool is_accepted = hevc_still_decode(configuration, data, most_pixels(track), HEVC_MAX_QP, &ours);
   hevc_still_release();
@@ -84,11 +57,11 @@ static bool accepts_a_mutation(const AVCodecParameters *track, const AVPacket *p
 
 static verdict check_clip(const char *path, int mutations) {
   AVFormatContext *clip = NULL;
-  require(avformat_open_input(&clip, path, NULL, NULL) == 0 && clip->nb_streams > 0, "open the clip");
+  expect(avformat_open_input(&clip, path, NULL, NULL) == 0 && clip->nb_streams > 0, "open the clip");
   const AVCodecParameters *track = clip->streams[0]->codecpar;
   AVCodecContext *decoder = avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_HEVC));
   decoder->skip_loop_filter = AVDISCARD_ALL;
-  require(avcodec_parameters_to_context(decoder, track) >= 0 && avcodec_open2(decoder, NULL, NULL) == 0, "decode HEVC");
+  expect(avcodec_parameters_to_context(decoder, track) >= 0 && avcodec_open2(decoder, NULL, NULL) == 0, "decode HEVC");
   verdict worst = SAME;
   int accepted = 0;
   AVPacket *packet = av_packet_alloc();
@@ -97,7 +70,7 @@ static verdict check_clip(const char *path, int mutations) {
     if (found > worst) worst = found;
     for (int i = 0; i < mutations; i++) accepted += accepts_a_mutation(track, packet);
   }
-  printf("%s %d %s\n", (const char *[]){"same", "declined", "DIFFERENT"}[worst], accepted, path);
+  printf("%s %d %s\n", VERDICTS[worst], accepted, path);
   av_packet_free(&packet);
   avcodec_free_context(&decoder);
   avformat_close_input(&clip);

@@ -7,10 +7,6 @@ INLINE void transform_4(lanes v[4]) {
   v[0] = sum + major, v[1] = difference + minor, v[2] = difference - minor, v[3] = sum - major;
 }
 
-// OpenH264's encoder shares what is above. The rest is for FFmpeg's build, which defines this name.
-#ifdef HAVE_AV_CONFIG_H
-#include "libavcodec/h264dec.h"
-
 INLINE void transform_8(lanes v[8]) {
   lanes even[4] = {v[0], v[2], v[4], v[6]};
   transform_4(even);
@@ -19,6 +15,10 @@ INLINE void transform_8(lanes v[8]) {
   lanes odd[4] = {d - (a >> 2), (b >> 2) - c, b + (c >> 2), a + (d >> 2)};
   UNROLLED (int i = 0; i < 4; i++) v[i] = even[i] + odd[i], v[7 - i] = even[i] - odd[i];
 }
+
+// OpenH264's encoder and our decoder share what is above. The rest is for FFmpeg's build, which defines this name.
+#ifdef HAVE_AV_CONFIG_H
+#include "libavcodec/h264dec.h"
 
 static __attribute__((noinline)) void add_4x4(uint8_t *to, int16_t *block, int stride) {
   lanes v[4];

@@ -50,6 +50,8 @@ INLINE void deblock_chroma(uint8_t *at, ptrdiff_t stride, const int32_t *limits,
   store_edge(lines, at, stride, is_vertical, 1, depth);
 }
 
+// Our decoder of clips shares what is above. The rest is for FFmpeg's build, which defines this name.
+#ifdef HAVE_AV_CONFIG_H
 #define DEBLOCKERS(name, is_vertical, depth)                                                                        \
   static void luma_##name(uint8_t *at, ptrdiff_t stride, int beta, const int32_t *limits, void *no_p, void *no_q) { \
     deblock_luma(at, stride, beta, limits, is_vertical, depth);                                                     \
@@ -69,3 +71,4 @@ INLINE void use_hevc_deblocking(HEVCDSPContext *context, int depth) {
   context->hevc_h_loop_filter_chroma = (void *)(depth == 8 ? chroma_between_rows_8 : chroma_between_rows_10);
   context->hevc_v_loop_filter_chroma = (void *)(depth == 8 ? chroma_between_columns_8 : chroma_between_columns_10);
 }
+#endif

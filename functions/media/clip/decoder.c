@@ -4,6 +4,7 @@
 
 #include "clip/alpha.h"
 #include "clip/frame_header.h"
+#include "clip/own_decoding.h"
 #include "io/ffmpeg.h"
 #include "picture/framing.h"
 
@@ -69,7 +70,7 @@ static bool hides_damage(enum AVCodecID codec) {
   return codec != AV_CODEC_ID_H264 && codec != AV_CODEC_ID_VP8 && codec != AV_CODEC_ID_VP9 && codec != AV_CODEC_ID_AV1;
 }
 
-static void start_decoding(excerpt_decoder *self) {
+static void require_decodable(const excerpt_decoder *self) {
   const AVCodecParameters *track = self->file->track->codecpar;
   const excerpt *excerpt = self->excerpt;
   if ((int64_t)track->width * track->height * excerpt->packet_count > MAX_DECODED_PIXELS) {
@@ -79,6 +80,11 @@ static void start_decoding(excerpt_decoder *self) {
   if (announces_alpha_layer(track, excerpt->packets[0])) {
     dw_fail("bad_media", "%s has transparency, which is not decoded in HEVC. Convert it to WebM or ProRes", self->file->source.key);
   }
+}
+
+static void start_ffmpeg(excerpt_decoder *self) {
+  const AVCodecParameters *track = self->file->track->codecpar;
+  const excerpt *excerpt = self->excerpt;
   self->packets_sent = self->top_layer = 0;
   for (int i = 0; i < excerpt->packet_count; i++) {
     self->top_layer = FFMAX(self->top_layer, temporal_layer(self, excerpt->packets[i]));
@@ -93,13 +99,6 @@ static void start_decoding(excerpt_decoder *self) {
   }
   if (hides_damage(track->codec_id)) decoder->err_recognition = AV_EF_EXPLODE;
   container_check(self->file, avcodec_open2(decoder, NULL, NULL));
-}
-
-static bool is_wanted(const excerpt *excerpt, const AVPacket *packet) {
-  for (int i = 0; i < excerpt->wanted_count; i++) {
-    if (excerpt->wanted[i].pts == packet->pts) return true;
-  }
-  return false;
 }
 
 // Then the resizer hides the edges of blocks, so a frame that no other will refer to need not be smoothed.
@@ -140,7 +139,13 @@ static void decode_alpha(excerpt_decoder *self, const AVPacket *colours) {
   if (status != AVERROR(EAGAIN)) check_decoder(self, self->alpha_decoder, status);
 }
 
+static void stop_own(excerpt_decoder *self) {
+  sequence_free(self->own);
+  self->own = NULL;
+}
+
 void stop_decoding(excerpt_decoder *self) {
+  stop_own(self);
   avcodec_free_context(&self->decoder);
   avcodec_free_context(&self->alpha_decoder);
   av_frame_free(&self->alpha);
@@ -151,11 +156,11 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
   excerpt *excerpt = self->excerpt;
   enum AVCodecID codec = self->decoder->codec_id;
   if (avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_INTRA_ONLY) {
-    while (self->packets_sent < excerpt->packet_count && !is_wanted(excerpt, excerpt->packets[self->packets_sent])) self->packets_sent++;
+    while (self->packets_sent < excerpt->packet_count && !excerpt_wants(excerpt, excerpt->packets[self->packets_sent])) self->packets_sent++;
   }
   AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
   if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC)) {
-    bool may_skip = !is_wanted(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
+    bool may_skip = !excerpt_wants(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
     self->decoder->skip_frame = may_skip ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
     if (self->packets_sent == excerpt->packet_count && shrinks_by_half(self, framing)) {
       self->decoder->skip_loop_filter = AVDISCARD_ALL;
@@ -170,8 +175,15 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
 }
 
 AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing) {
-  if (self->decoder == NULL) start_decoding(self);
-  AVFrame *frame = av_frame_alloc();
+  if (self->own == NULL && self->decoder == NULL) {
+    require_decodable(self);
+    self->own = plan_own_decoding(self->file->track->codecpar, self->excerpt, shrinks_by_half(self, framing));
+  }
+  AVFrame *frame = self->own == NULL ? NULL : decode_own(self->own, self->file, self->excerpt, time);
+  if (frame != NULL) return frame;
+  stop_own(self);
+  if (self->decoder == NULL) start_ffmpeg(self);
+  frame = av_frame_alloc();
   while (true) {
     int status = avcodec_receive_frame(self->decoder, frame);
     if (status == AVERROR(EAGAIN)) {

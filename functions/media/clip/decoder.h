@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clip/timeline.h"
+#include "coding/sequence.h"
 
 enum { MAX_FRAME_PIXELS = 8192 * 4352 };
 
@@ -17,14 +18,15 @@ typedef struct {
   excerpt *excerpt;
   int x264_build;
 
-  AVCodecContext *decoder;
+  sequence *own;                  // Our own decoder, until it declines.
+  AVCodecContext *decoder;        // FFmpeg's, from then on.
   AVCodecContext *alpha_decoder;  // NULL until a frame has transparency.
   AVFrame *alpha;                 // The latest that it gave.
   int packets_sent;
   int top_layer;  // The highest temporal layer in the excerpt.
 } excerpt_decoder;
 
-// The caller frees the frame. `framing` says how much of its detail will show.
+// The caller frees the frame, before it asks for the next. `framing` says how much of its detail will show.
 AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing);
 
 // It may then be given another excerpt.

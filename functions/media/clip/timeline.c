@@ -283,6 +283,13 @@ excerpt *excerpt_free(excerpt *self) {
   return next;
 }
 
+bool excerpt_wants(const excerpt *self, const AVPacket *packet) {
+  for (int i = 0; i < self->wanted_count; i++) {
+    if (self->wanted[i].pts == packet->pts) return true;
+  }
+  return false;
+}
+
 static excerpt *excerpt_new(int most_packets, int most_wanted) {
   excerpt *self = dw_alloc(sizeof *self);
   self->packets = allocate(most_packets, sizeof(AVPacket *));

@@ -63,6 +63,8 @@ int64_t timeline_ticks(const timeline *self, int64_t time);
 excerpt *timeline_read_excerpt(timeline *self, sampling sampling);
 excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms);
 
+bool excerpt_wants(const excerpt *self, const AVPacket *packet);
+
 // Returns the next one.
 excerpt *excerpt_free(excerpt *self);
 

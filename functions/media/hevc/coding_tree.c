@@ -1,14 +1,9 @@
 #include "hevc/coding_tree.h"
 
-#include "hevc/cabac.h"
-#include "hevc/prediction.h"
-#include "hevc/residual.h"
+#include "hevc/syntax.h"
 #include "hevc/transform.h"
 
-// Which of a block's neighbours of its own size are decoded before it.
-enum { LEFT = 1, BELOW_LEFT = 2, ABOVE = 4, ABOVE_RIGHT = 8 };
-
-enum { CB_CODED = 1, CR_CODED = 2, QPS = HEVC_MAX_QP + 1, FILL_SLACK = 8 };
+enum { FILL_SLACK = 8 };
 
 // Positions count luma pixels from the corner of the coding tree block.
 static struct {
@@ -29,8 +24,6 @@ static struct {
   uint8_t left_depths[8 + FILL_SLACK], upper_depths[HEVC_MAX_SIDE / 8 + FILL_SLACK];
 } tree;
 
-static cabac *const in = &cabac_state.decoder;
-
 // A memset of up to 16 bytes that needs no call, and for up to 8 no branch on the count.
 INLINE void fill(uint8_t *to, uint8_t value, int count) {
   uint64_t values = value * UINT64_C(0x0101010101010101), mask = UINT64_MAX >> (-8 * count & 63);
@@ -38,29 +31,12 @@ INLINE void fill(uint8_t *to, uint8_t value, int count) {
   if (count > 8) store8(to + 8, values);
 }
 
-// The neighbours of a block's four quarters, in four bits each from the lowest on.
-INLINE int neighbours_of_quarters(int outer) {
-  int first = (outer & (LEFT | ABOVE)) * 3, second = LEFT | (outer & (ABOVE | ABOVE_RIGHT));
-  int third = ABOVE | ABOVE_RIGHT | (outer & (LEFT | BELOW_LEFT)), fourth = LEFT | ABOVE;
-  return first | second << 4 | third << 8 | fourth << 12;
-}
-
-INLINE int chroma_qp(int plane) {
-  static const uint8_t FROM_30[] = {29, 30, 31, 32, 33, 33, 34, 34, 35, 35, 36, 36, 37, 37};
-  int qp = clamp(tree.qp + tree.headers.chroma_qp_offsets[plane - 1], 0, 57);
-  return qp < 30 ? qp : qp > 43 ? qp - 6 : FROM_30[qp - 30];
-}
-
-INLINE hevc_scan scan_for(unsigned mode) {
-  return (mode - (HORIZONTAL_MODE - 4) <= 8) * VERTICAL_SCAN + (mode - (VERTICAL_MODE - 4) <= 8) * HORIZONTAL_SCAN;
-}
-
 // The position and size are those of the luma that the block covers.
 INLINE void reconstruct(int plane, int x, int y, int luma_log, int neighbours, int mode, bool is_coded) {
   int is_chroma = plane > 0, log = luma_log - is_chroma, at = canvas_offset(plane, x >> is_chroma, y >> is_chroma);
   int left_count = least((neighbours % 4 + 1) / 2 << luma_log, tree.rows_left - y) >> is_chroma;
   int upper_count = least((neighbours / 4 + 1) / 2 << luma_log, tree.columns_left - x) >> is_chroma;
-  int qp = is_chroma ? chroma_qp(plane) : tree.qp;
+  int qp = is_chroma ? chroma_qp(clamp(tree.qp + tree.headers.chroma_qp_offsets[plane - 1], 0, 57)) : tree.qp;
   if (log == 2) {
     hevc_predict_4x4(at, mode, left_count, upper_count, !is_chroma);
     if (!is_coded) return;
@@ -77,17 +53,7 @@ INLINE void reconstruct(int plane, int x, int y, int luma_log, int neighbours, i
 }
 
 static void read_qp_delta(void) {
-  enum { PREFIX_BINS = 5, MAX_SUFFIX_BINS = 8 };
-  int delta = 0;
-  while (delta < PREFIX_BINS && cabac_bin(in, QP_DELTA_CONTEXTS + (delta > 0))) delta++;
-  if (delta == PREFIX_BINS) {
-    int bins = cabac_bypass_unary(in, MAX_SUFFIX_BINS);
-    delta += (1 << bins) - 1 + cabac_bypass(in, bins);
-  }
-  if (delta > 0 && cabac_bypass(in, 1)) delta = -delta;
-  int allowed = clamp(delta, -QPS / 2, QPS / 2 - 1);
-  tree.is_damaged |= delta != allowed;
-  tree.qp = (tree.predicted_qp + allowed + QPS) % QPS;
+  tree.qp = read_qp(tree.predicted_qp, 0, &tree.is_damaged);
   tree.expects_qp_delta = false;
 }
 
@@ -122,24 +88,6 @@ static void transform_tree(int x, int y, int log, int depth, int neighbours, int
   reconstruct(2, x, y, log, neighbours, tree.chroma_mode, has_cr);
 }
 
-// The mode is one of three that the neighbours' modes make probable, or else the five bins count through the others.
-INLINE int luma_mode(int left, int upper, bool is_probable, int five_bins) {
-  bool is_same = left == upper, is_angular = left > DC_MODE;
-  int unused = left != PLANAR_MODE && upper != PLANAR_MODE ? PLANAR_MODE
-               : left + upper > DC_MODE                    ? DC_MODE
-                                                           : VERTICAL_MODE;
-  int first = is_same && !is_angular ? PLANAR_MODE : left;
-  int lower_angle = is_angular ? 2 + ((left + 29) & 31) : DC_MODE,
-      higher_angle = is_angular ? 2 + ((left - 1) & 31) : VERTICAL_MODE;
-  int second = upper ^ ((upper ^ lower_angle) & -is_same), third = unused ^ ((unused ^ higher_angle) & -is_same);
-  int low = least(first, least(second, third)), high = most(first, most(second, third)), other = five_bins;
-  other += other >= low;
-  other += other >= first + second + third - low - high;
-  other += other >= high;
-  int probable = (first * 0x0101 | second << 16 | third << 24) >> (five_bins & 24) & UINT8_MAX;
-  return other ^ ((other ^ probable) & -is_probable);
-}
-
 INLINE void read_luma_modes(int x, int y, int side, int parts) {
   bool is_probable[4];
   UNROLLED (int i = 0; i < parts; i++) is_probable[i] = cabac_bin(in, PROBABLE_MODE_CONTEXT);
@@ -156,15 +104,8 @@ INLINE void read_luma_modes(int x, int y, int side, int parts) {
   cabac_drop(in, peeked, used);
 }
 
-INLINE int read_chroma_mode(int luma) {
-  static const uint8_t NAMED[] = {PLANAR_MODE, VERTICAL_MODE, HORIZONTAL_MODE, DC_MODE};
-  if (!cabac_bin(in, CHROMA_MODE_CONTEXT)) return luma;
-  int mode = NAMED[cabac_bypass(in, 2)];
-  return mode == luma ? MODES - 1 : mode;
-}
-
 INLINE void coding_unit(int x, int y, int log, int neighbours) {
-  tree.has_four_parts = log == tree.headers.min_coding_log && !cabac_bin(in, PARTITION_CONTEXT);
+  tree.has_four_parts = log == tree.headers.min_coding_log && !cabac_bin(in, PARTITION_CONTEXTS);
   if (tree.has_four_parts) {
     read_luma_modes(x, y, 1 << (log - 1), 4);
   } else {

@@ -7,10 +7,6 @@ enum { LANES = 16, NO_LANE = 0x80, FRACTION_BITS = 5, WHOLE = 1 << FRACTION_BITS
 // A block of side n has 2 * n neighbours on each of two edges, which both start at the corner's pixel.
 enum { LEFT_EDGE, UPPER_EDGE, EDGES };
 
-// How far each row or column moves along the main edge, in 32nds of a pixel.
-static const int16_t ANGLES[MODES] = {0,   0,   32,  26,  21,  17, 13, 9,  5, 2, 0, -2, -5, -9, -13, -17, -21, -26,
-                                      -32, -26, -21, -17, -13, -9, -5, -2, 0, 2, 5, 9,  13, 17, 21,  26,  32};
-
 // An angular mode of a block of up to 8 x 8 needs the corner and at most 15 other neighbours. They are gathered into
 // one vector, from which each pixel picks and weighs two, so every mode runs the same instructions.
 typedef struct {
@@ -127,10 +123,6 @@ INLINE void smooth(neighbours *self, int n, bool applies) {
   self->corner += (((firsts + 2 * self->corner + 2) >> 2) - self->corner) & -applies;
 }
 
-INLINE v128_t counting_from(int first) {
-  return wasm_i16x8_add(wasm_i16x8_const(0, 1, 2, 3, 4, 5, 6, 7), wasm_i16x8_splat(first));
-}
-
 // If both edges of a block of 32 x 32 are nearly straight ramps, they are made so.
 INLINE bool smooth_strongly(neighbours *self) {
   int ends[EDGES];
@@ -146,11 +138,6 @@ INLINE bool smooth_strongly(neighbours *self) {
     self->edges[i / 4][i % 4] = wasm_u8x16_narrow_i16x8(halves[0], halves[1]);
   }
   return true;
-}
-
-// The larger the block, the nearer to horizontal or vertical its mode may be. Each mask has a bit for each mode.
-INLINE bool is_smoothed(int n, int mode) {
-  return (n == 8 ? 0x400040005 : n == 16 ? 0x7F1FFF1FD : 0x7FBFFFBFD) >> mode & 1;
 }
 
 INLINE void predict_small_angular(uint8_t *block, int n, int mode, const neighbours *around) {

@@ -5,6 +5,19 @@
 
 enum { PLANAR_MODE, DC_MODE, HORIZONTAL_MODE = 10, FIRST_VERTICAL_MODE = 18, VERTICAL_MODE = 26, MODES = 35 };
 
+// How far each row or column moves along the main edge, in 32nds of a pixel.
+static const int16_t ANGLES[MODES] = {0,   0,   32,  26,  21,  17, 13, 9,  5, 2, 0, -2, -5, -9, -13, -17, -21, -26,
+                                      -32, -26, -21, -17, -13, -9, -5, -2, 0, 2, 5, 9,  13, 17, 21,  26,  32};
+
+// The larger the block, the nearer to horizontal or vertical its mode may be. Each mask has a bit for each mode.
+INLINE bool is_smoothed(int n, int mode) {
+  return (n == 8 ? 0x400040005 : n == 16 ? 0x7F1FFF1FD : 0x7FBFFFBFD) >> mode & 1;
+}
+
+INLINE v128_t counting_from(int first) {
+  return wasm_i16x8_add(wasm_i16x8_const(0, 1, 2, 3, 4, 5, 6, 7), wasm_i16x8_splat(first));
+}
+
 // The canvas holds the three planes of one coding tree block side by side, each with its neighbouring row and column.
 // It stays in the processor's first cache, and its rows are a constant apart. A prediction reads up to 32 rows below
 // the block, and uses none of those.

@@ -3,7 +3,7 @@
 
 #include "hevc/residual.h"
 
-#include "hevc/cabac.h"
+#include "hevc/contexts.h"
 #include "hevc/transform.h"
 
 // Which of the groups to the right and below are coded chooses a pattern of contexts. A block of one group has its own.
@@ -16,18 +16,22 @@ static struct {
   uint8_t contexts[4][8][GROUP];                // By scan, pattern and step.
   uint8_t step_of_lane[4][GROUP];               // By scan, and by the place in a group of `hevc_coefficients`.
   uint64_t ranks[256];                          // For each set bit of a byte, how many are set above it.
-  uint16_t weights[4][4][64][GROUP];            // The scaling lists, by plane, size and cell.
-  uint8_t largest_weights[4][4];                // Zero until they have been spread.
-  hevc_scaling_list spread_lists[4][4];         // The tiles of a photo have the same ones.
+  uint16_t weights[8][4][64][GROUP];            // The scaling lists, by number, size and cell.
+  uint8_t largest_weights[8][4];                // Zero until they have been spread.
+  hevc_scaling_list spread_lists[8][4];         // The tiles of a photo have the same ones.
   uint8_t low_bytes[GROUP], high_bytes[GROUP];  // What escape codes add to the levels of a group.
   uint32_t least_mask_that_hides;  // A sign is hidden if the first and last levels are four or more steps apart.
   bool has_scaling_lists;
+  int extra_depth;
 } tables;
 
 static const uint8_t DEFAULT_WEIGHTS[8][8] = {{16, 16, 16, 16, 17, 18, 21, 24}, {16, 16, 16, 16, 17, 19, 22, 25},
                                               {16, 16, 17, 18, 20, 22, 25, 29}, {16, 16, 18, 21, 24, 27, 31, 36},
                                               {17, 17, 20, 24, 30, 35, 41, 47}, {18, 19, 22, 27, 35, 44, 54, 65},
                                               {21, 22, 25, 31, 41, 54, 70, 88}, {24, 25, 29, 36, 47, 65, 88, 115}};
+
+// Those of inter blocks are the same along each diagonal.
+static const uint8_t DEFAULT_INTER_WEIGHTS[15] = {16, 16, 16, 16, 17, 18, 20, 24, 25, 28, 33, 41, 54, 71, 91};
 
 static void make_scans(int log) {
   int side = 1 << log, step = 0;
@@ -151,7 +155,7 @@ typedef struct {
 
 INLINE scaling scaling_for(int log, unsigned qp) {
   static const uint8_t FACTORS[8] = {40, 45, 51, 57, 64, 72};
-  int shift = log + 3 - qp / 6, right = most(shift, 0);
+  int shift = log + 3 + tables.extra_depth - qp / 6, right = most(shift, 0);
   int factor = FACTORS[qp % 6] << (right - shift);
   return (scaling){wasm_i16x8_splat(factor), wasm_i16x8_splat(1 << right >> 1), right, factor};
 }
@@ -167,7 +171,8 @@ INLINE v128_t scale(v128_t sizes, v128_t are_negative, v128_t weights, scaling b
 // `weights` is NULL where they are flat.
 INLINE void write_group(v128_t to[2], hevc_scan scan, uint32_t significant, uint32_t above_one, uint32_t signs,
                         const uint16_t *weights, scaling by) {
-  v128_t masks = wasm_i32x4_splat(above_one | signs << 16), zeros = wasm_i8x16_splat(0), flat = wasm_i16x8_splat(FLAT_WEIGHT);
+  v128_t masks = wasm_i32x4_splat(above_one | signs << 16), zeros = wasm_i8x16_splat(0),
+         flat = wasm_i16x8_splat(FLAT_WEIGHT);
   v128_t rising = wasm_u64x2_splat(0x8040201008040201), falling = wasm_u64x2_splat(0x0102040810204080);
   v128_t are_above_one = wasm_i8x16_shuffle(masks, masks, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1) & rising;
   v128_t are_negative = wasm_i8x16_shuffle(masks, masks, 3, 3, 3, 3, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2) & falling;
@@ -188,8 +193,8 @@ INLINE void write_group(v128_t to[2], hevc_scan scan, uint32_t significant, uint
                 weights ? wasm_v128_load(weights + 8) : flat, by);
 }
 
-INLINE uint64_t read_residual(int log, int plane, hevc_scan scan, int qp) {
-  bool is_chroma = plane > 0, has_scaling_lists = tables.has_scaling_lists;
+INLINE uint64_t read_residual(int log, int list, hevc_scan scan, int qp) {
+  bool is_chroma = list % HEVC_INTER_LISTS > 0, has_scaling_lists = tables.has_scaling_lists;
   cabac in_registers = cabac_state.decoder, *in = &in_registers;
   unsigned last = read_last_step(in, log, is_chroma, scan), size = (log - 2) & 3;
   int corner_context = SIGNIFICANT_CONTEXTS + is_chroma * CHROMA_SIGNIFICANT_CONTEXTS;
@@ -199,7 +204,7 @@ INLINE uint64_t read_residual(int log, int plane, hevc_scan scan, int qp) {
                                                                 : 15);
   scaling scaling = scaling_for(log, qp);
   // A weight times the factor must fit in 16 bits, as every default one does.
-  if (tables.largest_weights[plane][size] * scaling.plain_factor > INT16_MAX) return 0;
+  if (tables.largest_weights[list][size] * scaling.plain_factor > INT16_MAX) return 0;
   uint64_t coded = 0;
   uint32_t all_levels = 0;
   level_flags flags = {0, 0};
@@ -225,37 +230,42 @@ INLINE uint64_t read_residual(int log, int plane, hevc_scan scan, int qp) {
     bool hides_sign = significant >> __builtin_ctz(significant) >= tables.least_mask_that_hides;
     uint32_t signs = read_signs_and_escapes(in, count, hides_sign, flags, &all_levels);
     write_group(hevc_coefficients[cell], scan, significant, flags.above_one, signs,
-                has_scaling_lists ? tables.weights[plane][size][cell] : NULL, scaling);
+                has_scaling_lists ? tables.weights[list][size][cell] : NULL, scaling);
   }
   cabac_state.decoder = in_registers;
   return all_levels > INT16_MAX ? 0 : coded;
 }
 
-static void spread_weights(int plane, int size, const hevc_scaling_list *list) {
+static void spread_weights(int list, int size, const hevc_scaling_list *given) {
   int side = 4 << size, coarseness = most(size - 1, 0), largest = 0;
-  if (tables.largest_weights[plane][size] > 0 && memcmp(&tables.spread_lists[plane][size], list, sizeof *list) == 0) return;
-  tables.spread_lists[plane][size] = *list;
+  if (tables.largest_weights[list][size] > 0 && memcmp(&tables.spread_lists[list][size], given, sizeof *given) == 0)
+    return;
+  tables.spread_lists[list][size] = *given;
   ROLLED (int i = 0; i < side * side; i++) {
     int x = i >> (size + 2), y = i & (side - 1), column = x >> coarseness, row = y >> coarseness;
-    int weight = size == 0 ? FLAT_WEIGHT : DEFAULT_WEIGHTS[row][column];
-    if (list->is_own) weight = i == 0 ? list->first : list->weights[tables.steps[DIAGONAL_SCAN][size == 0 ? 2 : 3][column * 8 + row]];
-    tables.weights[plane][size][x / 4 * 8 + y / 4][x % 4 * 4 + y % 4] = weight;
+    int weight = size == 0                 ? FLAT_WEIGHT
+                 : list < HEVC_INTER_LISTS ? DEFAULT_WEIGHTS[row][column]
+                                           : DEFAULT_INTER_WEIGHTS[row + column];
+    if (given->is_own)
+      weight = i == 0 ? given->first : given->weights[tables.steps[DIAGONAL_SCAN][size == 0 ? 2 : 3][column * 8 + row]];
+    tables.weights[list][size][x / 4 * 8 + y / 4][x % 4 * 4 + y % 4] = weight;
     largest = most(largest, weight);
   }
-  tables.largest_weights[plane][size] = largest;
+  tables.largest_weights[list][size] = largest;
 }
 
 void hevc_residual_start(const hevc_headers *headers) {
   tables.least_mask_that_hides = headers->hides_signs ? 1 << 4 : UINT32_MAX;
   tables.has_scaling_lists = headers->has_scaling_lists;
-  ROLLED (int i = 0; headers->has_scaling_lists && i < 4 * HEVC_PLANES; i++) {
-    spread_weights(i / 4, i % 4, &headers->scaling_lists[i % 4][i / 4]);
-  }
+  tables.extra_depth = headers->depth - 8;
+  int lists = !headers->has_scaling_lists ? 0 : headers->inter.list_count > 0 ? 2 * HEVC_PLANES : HEVC_PLANES;
+  ROLLED (int i = 0; i < 4 * lists; i++)
+    spread_weights(i / 4 + (i / 4 >= HEVC_PLANES), i % 4, &headers->scaling_lists[i % 4][i / 4]);
 }
 
-uint64_t hevc_read_residual_4x4(int plane, hevc_scan scan, int qp) { return read_residual(2, plane & 3, scan & 3, qp); }
+uint64_t hevc_read_residual_4x4(int list, hevc_scan scan, int qp) { return read_residual(2, list & 7, scan & 3, qp); }
 
-uint64_t hevc_read_residual(int log, int plane, hevc_scan scan, int qp) {
+uint64_t hevc_read_residual(int log, int list, hevc_scan scan, int qp) {
   __builtin_assume(log > 2);
-  return read_residual(log, plane & 3, scan & 3, qp);
+  return read_residual(log, list & 7, scan & 3, qp);
 }

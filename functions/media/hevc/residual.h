@@ -9,7 +9,10 @@ void hevc_residual_make_tables(void);
 void hevc_residual_start(const hevc_headers *headers);
 void hevc_residual_clear(void);
 
+// A scaling list is named by its plane, plus this for an inter block.
+enum { HEVC_INTER_LISTS = 4 };
+
 // These fill `hevc_coefficients`, and return a bit for each of its groups that they wrote. They return 0 if a level is
-// larger than the standard allows.
-uint64_t hevc_read_residual_4x4(int plane, hevc_scan scan, int qp);
-uint64_t hevc_read_residual(int log, int plane, hevc_scan scan, int qp);
+// larger than the standard allows. `qp` counts from the lowest that the depth allows.
+uint64_t hevc_read_residual_4x4(int list, hevc_scan scan, int qp);
+uint64_t hevc_read_residual(int log, int list, hevc_scan scan, int qp);

@@ -1,23 +1,9 @@
 #include "hevc/slice.h"
 
-#include "hevc/cabac.h"
 #include "hevc/coding_tree.h"
+#include "hevc/contexts.h"
+#include "hevc/offsets.h"
 #include "hevc/prediction.h"
-
-// The sample offsets are a loop filter, so they are read only to get past them.
-static void skip_sample_offsets(const hevc_headers *headers, int x, int y) {
-  enum { NONE, BANDS, EDGES, OFFSETS = 4, MAX_OFFSET = 7, BAND_BINS = 5, DIRECTION_BINS = 2 };
-  cabac *in = &cabac_state.decoder;
-  if ((x > 0 && cabac_bin(in, SAO_MERGE_CONTEXT)) || (y > 0 && cabac_bin(in, SAO_MERGE_CONTEXT))) return;
-  for (int plane = 0, type = NONE; plane < HEVC_PLANES; plane++) {
-    if (!(plane == 0 ? headers->offsets_luma : headers->offsets_chroma)) continue;
-    if (plane < 2) type = cabac_bin(in, SAO_TYPE_CONTEXT) ? BANDS + cabac_bypass(in, 1) : NONE;
-    if (type == NONE) continue;
-    int signs = 0;
-    for (int i = 0; i < OFFSETS; i++) signs += cabac_bypass_unary(in, MAX_OFFSET) > 0;
-    cabac_bypass(in, type == BANDS ? signs + BAND_BINS : plane < 2 ? DIRECTION_BINS : 0);
-  }
-}
 
 INLINE void copy_rows(uint8_t *to, int stride, const uint8_t *from, int width, int height) {
   ROLLED (int y = 0; y < height; y++, to += stride, from += CANVAS_STRIDE) memcpy(to, from, width);
@@ -49,7 +35,10 @@ static void keep_block(const hevc_picture *picture, int plane, int x, int y, int
 
 static bool decode_block(const hevc_headers *headers, const hevc_picture *picture, int x, int y) {
   int side = 1 << headers->tree_log, width = least(side, headers->width - x), height = least(side, headers->height - y);
-  if (headers->offsets_luma || headers->offsets_chroma) skip_sample_offsets(headers, x, y);
+  // The sample offsets are a loop filter, so they are read only to get past them.
+  const hevc_offsets unused = {0};
+  if (headers->offsets_luma || headers->offsets_chroma)
+    hevc_read_offsets(headers, x > 0 ? &unused : NULL, y > 0 ? &unused : NULL);
   ROLLED (int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {
     fetch_neighbours(picture, plane, x >> half, y >> half, side >> half);
   }
@@ -60,19 +49,14 @@ static bool decode_block(const hevc_headers *headers, const hevc_picture *pictur
   return true;
 }
 
-static bool are_zeros(const uint8_t *at, const uint8_t *end) {
-  while (at < end && *at == 0) at++;
-  return at == end;
-}
-
 // With wavefronts each row is a code of its own, which starts with the contexts that the row above had after two
 // blocks.
-bool hevc_decode_slice(const hevc_headers *headers, hevc_bytes data, const hevc_picture *picture) {
+bool hevc_decode_slice(const hevc_headers *headers, coded_bytes data, const hevc_picture *picture) {
   cabac *in = &cabac_state.decoder;
   cabac_context saved[CONTEXTS];
   const uint8_t *end = data.at + data.length;
   if (!cabac_start(in, data.at)) return false;
-  cabac_reset_contexts(headers->slice_qp);
+  hevc_reset_contexts(0, headers->slice_qp);
   hevc_tree_start(headers);
   for (int y = 0, side = 1 << headers->tree_log; y < headers->height; y += side) {
     if (headers->has_wavefronts && y > 0) {
@@ -86,5 +70,5 @@ bool hevc_decode_slice(const hevc_headers *headers, hevc_bytes data, const hevc_
       if (cabac_terminates(in) != is_last || cabac_position(in) > end) return false;
     }
   }
-  return are_zeros(cabac_position(in), end);
+  return cabac_is_at_end(in, end);
 }

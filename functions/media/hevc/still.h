@@ -4,25 +4,11 @@
 // The decoder's state is static, because the native engine need not check accesses to static memory.
 #pragma once
 
-#include <stdbool.h>
-#include <stddef.h>
-#include <stdint.h>
-
-enum { HEVC_PLANES = 3, HEVC_MAX_QP = 51 };
-
-typedef struct {
-  const uint8_t *at;
-  size_t length;
-} hevc_bytes;
-
-typedef struct {
-  int primaries, transfer, matrix;  // The code points of ITU-T H.273.
-  bool full_range;
-} hevc_colours;
+#include "hevc/headers.h"
 
 typedef struct {
   int width, height;
-  hevc_colours colours;
+  coded_appearance colours;
   uint8_t *planes[HEVC_PLANES];
   int strides[HEVC_PLANES];
 } hevc_picture;
@@ -31,7 +17,7 @@ typedef struct {
 //
 // Returns false if the picture is damaged, uses a tool that phones do not, is larger than `max_pixels`, or has on
 // average a quantisation parameter above `max_qp`. A whole decoder then has the last word.
-bool hevc_still_decode(hevc_bytes configuration, hevc_bytes data, int64_t max_pixels, int max_qp,
+bool hevc_still_decode(coded_bytes configuration, coded_bytes data, int64_t max_pixels, int max_qp,
                        hevc_picture *picture);
 
 // Frees the picture and zeroes the static state, so that neither travels with a continuation.

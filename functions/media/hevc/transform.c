@@ -1,5 +1,7 @@
 #include "hevc/transform.h"
 
+#include "../codecs/vector/lanes.h"
+#include "coding/frames.h"
 #include "hevc/prediction.h"
 #include "hevc/transform_pass.h"
 
@@ -48,15 +50,30 @@ void hevc_add_residual_4x4(int at, bool is_sine) {
   canvas_store_4x4(block, wasm_u8x16_narrow_i16x8(rows[0], rows[1]));
 }
 
-// The columns and rows that hold coefficients are counted in eights.
-INLINE void add_residual(uint8_t *block, int n, int columns, int rows) {
-  ROLLED (int strip = 0; strip < 2 * columns; strip++) {
-    pass(hevc_coefficients, work.between, n, strip, rows, FIRST_SHIFT);
+// The columns and rows that hold coefficients, in eights.
+typedef struct {
+  int columns, rows;
+} extent;
+
+INLINE extent extent_of(uint64_t groups) {
+  uint64_t in_any_column = groups | groups >> 32;
+  in_any_column |= in_any_column >> 16;
+  in_any_column |= in_any_column >> 8;
+  return (extent){(63 - __builtin_clzll(groups)) / 16 + 1, (31 - __builtin_clz((uint8_t)in_any_column)) / 2 + 1};
+}
+
+INLINE void first_pass(int n, extent used) {
+  ROLLED (int strip = 0; strip < 2 * used.columns; strip++) {
+    pass(hevc_coefficients, work.between, n, strip, used.rows, FIRST_SHIFT);
     UNROLLED (int i = 0; i < n / 2; i++)
       *(volatile v128_t *)&hevc_coefficients[(strip & 7) * 8 + i / 2][i % 2] = wasm_i8x16_splat(0);
   }
+}
+
+INLINE void add_residual(uint8_t *block, int n, extent used) {
+  first_pass(n, used);
   ROLLED (int strip = 0; strip < n / 4; strip++, block += 4 * CANVAS_STRIDE) {
-    pass(work.between, work.residuals, n, strip, columns, SECOND_SHIFT);
+    pass(work.between, work.residuals, n, strip, used.columns, SECOND_SHIFT);
     ROLLED (int x = 0; x < n; x += 8) {
       v128_t residuals[4];
       take_residuals(strip, x, residuals);
@@ -69,11 +86,84 @@ INLINE void add_residual(uint8_t *block, int n, int columns, int rows) {
 }
 
 void hevc_add_residual(int at, int log, uint64_t groups) {
-  if (log == 3) return add_residual(canvas_at(at), 8, 1, 1);
-  uint64_t in_any_column = groups | groups >> 32;
-  in_any_column |= in_any_column >> 16;
-  in_any_column |= in_any_column >> 8;
-  int columns = (63 - __builtin_clzll(groups)) / 16 + 1, rows = (31 - __builtin_clz((uint8_t)in_any_column)) / 2 + 1;
-  if (log == 4) return add_residual(canvas_at(at), 16, columns, rows);
-  add_residual(canvas_at(at), 32, columns, rows);
+  if (log == 3) return add_residual(canvas_at(at), 8, (extent){1, 1});
+  if (log == 4) return add_residual(canvas_at(at), 16, extent_of(groups));
+  add_residual(canvas_at(at), 32, extent_of(groups));
 }
+
+// Adds the first four residuals or all eight to one row. The other plane of chroma gets zeros.
+INLINE void add_to_row(uint8_t *to, v128_t residuals, int count, bool is_chroma, int plane, int depth) {
+  if (!is_chroma)
+    return store_pixels(to, __builtin_elementwise_add_sat(load_pixels(to, depth), (lanes)residuals), depth);
+  UNROLLED (int half = 0; half < count / 4; half++, to += 8 * pixel_bytes(depth)) {
+    v128_t spread =
+        (half ? zip_high16 : zip_low16)(residuals, residuals) & wasm_i32x4_splat(plane == 1 ? 0xFFFF : ~0xFFFF);
+    store_pixels(to, __builtin_elementwise_add_sat(load_pixels(to, depth), (lanes)spread), depth);
+  }
+}
+
+INLINE void add_4x4_to_frame(uint8_t *to, int plane, hevc_transform_kind kind, int depth) {
+  v128_t group[2] = {hevc_coefficients[0][0], hevc_coefficients[0][1]}, rows[2];
+  memset(hevc_coefficients[0], 0, sizeof group);
+  if (kind == NO_TRANSFORM) {
+    UNROLLED (int i = 0; i < 2; i++) group[i] = rounded_shift(group[i], SECOND_SHIFT - FIRST_SHIFT + 8 - depth);
+  } else {
+    pass_4x4(group, kind & SINE_TRANSFORM, FIRST_SHIFT);
+    pass_4x4(group, kind & SINE_TRANSFORM, SECOND_SHIFT + 8 - depth);
+  }
+  transpose_group(group, rows);
+  UNROLLED (int is_chroma = 0; is_chroma < 2; is_chroma++) {
+    if (is_chroma != (plane > 0)) continue;
+    UNROLLED (int y = 0; y < 4; y++) {
+      v128_t row = (y % 2 ? zip_high64 : zip_low64)(rows[y / 2], wasm_i8x16_splat(0));
+      add_to_row(to + y * FRAME_STRIDE, row, 4, is_chroma, plane, depth);
+    }
+  }
+}
+
+INLINE void add_to_frame(uint8_t *to, int n, extent used, int plane, int depth) {
+  first_pass(n, used);
+  ROLLED (int strip = 0; strip < n / 4; strip++, to += 4 * FRAME_STRIDE) {
+    pass(work.between, work.residuals, n, strip, used.columns, SECOND_SHIFT + 8 - depth);
+    UNROLLED (int is_chroma = 0; is_chroma <= (n < 32); is_chroma++) {
+      if (n < 32 && is_chroma != (plane > 0)) continue;
+      ROLLED (int x = 0; x < n; x += 8) {
+        v128_t residuals[4];
+        take_residuals(strip, x, residuals);
+        uint8_t *pixels = to + (x << is_chroma) * pixel_bytes(depth);
+        UNROLLED (int y = 0; y < 4; y++)
+          add_to_row(pixels + y * FRAME_STRIDE, residuals[y], 8, is_chroma, plane, depth);
+      }
+    }
+  }
+}
+
+// The transform of the first coefficient alone is flat.
+INLINE bool add_if_flat(uint8_t *to, int log, int plane, uint64_t groups, int depth) {
+  v128_t *first = hevc_coefficients[0];
+  if (groups > 1 || wasm_v128_any_true(wasm_i16x8_replace_lane(first[0], 0, 0) | first[1])) return false;
+  int level = (((wasm_i16x8_extract_lane(first[0], 0) + 1) >> 1) + (1 << (13 - depth))) >> (14 - depth);
+  lanes added = (lanes)(wasm_i16x8_splat(level) & wasm_i32x4_splat(plane == 0 ? ~0 : plane == 1 ? 0xFFFF : ~0xFFFF));
+  first[0] = wasm_i8x16_splat(0);
+  ROLLED (int x = 0; x < (plane > 0 ? 2 : 1) << log; x += 8) {
+    uint8_t *at = to + x * pixel_bytes(depth);
+    ROLLED (int y = 0; y < 1 << log; y += 4) {
+      UNROLLED (int row = 0; row < 4; row++, at += FRAME_STRIDE)
+        store_pixels(at, load_pixels(at, depth) + added, depth);
+    }
+  }
+  return true;
+}
+
+#define ADD_AT_DEPTH(depth)                                                        \
+  void hevc_add_4x4_at_##depth(uint8_t *to, int plane, hevc_transform_kind kind) { \
+    add_4x4_to_frame(to, plane, kind, depth);                                      \
+  }                                                                                \
+  void hevc_add_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {     \
+    if (add_if_flat(to, log, plane, groups, depth)) return;                        \
+    if (log == 3) return add_to_frame(to, 8, (extent){1, 1}, plane, depth);        \
+    if (log == 4) return add_to_frame(to, 16, extent_of(groups), plane, depth);    \
+    add_to_frame(to, 32, extent_of(groups), plane, depth);                         \
+  }
+ADD_AT_DEPTH(8)
+ADD_AT_DEPTH(10)

@@ -17,3 +17,11 @@ void hevc_transform_clear(void);
 // `groups` has a bit for each group that may hold any.
 void hevc_add_residual_4x4(int at, bool is_sine);
 void hevc_add_residual(int at, int log, uint64_t groups);
+
+// The same for a block in a frame of a clip, of 8 or 10 bits. For either plane of chroma, `to` is the first sample of
+// Cb.
+typedef enum { COSINE_TRANSFORM, SINE_TRANSFORM, NO_TRANSFORM } hevc_transform_kind;
+void hevc_add_4x4_at_8(uint8_t *to, int plane, hevc_transform_kind kind);
+void hevc_add_4x4_at_10(uint8_t *to, int plane, hevc_transform_kind kind);
+void hevc_add_at_8(uint8_t *to, int plane, int log, uint64_t groups);
+void hevc_add_at_10(uint8_t *to, int plane, int log, uint64_t groups);

@@ -154,14 +154,14 @@ static tile decode_hevc(tile_decoder *self, const heif_item *item) {
   if (item->configuration.at == NULL) heif_fail(self->file->source, "a tile has no configuration");
   if (item->samples != NULL) return decode_next_hevc_frame(self, item);
   read_next_data(self, item);
-  hevc_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
-  hevc_bytes data = {self->data.bytes, self->data.length};
+  coded_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
+  coded_bytes data = {self->data.bytes, self->data.length};
   int max_qp = self->shrinking == SHRINKS_MUCH ? HEVC_MAX_QP : QP_THAT_HALVING_HIDES;
   hevc_picture still;
   if (self->shrinking == SHRINKS_LITTLE || !hevc_still_decode(configuration, data, most_pixels(item), max_qp, &still)) {
     return decode_with_ffmpeg(self, item);
   }
-  hevc_colours colours = still.colours;
+  coded_appearance colours = still.colours;
   return (tile){
       .format = {RGB, 1, 1, 8, colours.primaries, colours.transfer, colours.matrix, .full_range = colours.full_range},
       .width = still.width,

@@ -1,5 +1,7 @@
 package dev.driftwood.lab.functions;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Photos;
 import java.nio.file.Path;
@@ -38,6 +40,8 @@ class ClipKernelsTest {
             libx264 -crf 27 -pix_fmt yuv444p
             libx264 -crf 27 -pix_fmt yuv420p10
             libx264 -qp 0
+            libx265 -crf 22 -x265-params log-level=none:pools=2:max-cll=3000,400:transfer=smpte2084:colorprim=bt2020 -pix_fmt yuv420p10
+            libx265 -crf 22 -x265-params log-level=none:pools=2:atc-sei=18:colorprim=bt2020:sar=2:range=full -pix_fmt yuv420p10
             libx265 -crf 10 -x265-params log-level=none:pools=2
             libx265 -crf 26 -x265-params log-level=none:pools=2:rect=1:amp=1:tu-inter-depth=3:tskip=1
             libx265 -crf 38 -x265-params log-level=none:pools=2:deblock=4,4
@@ -58,6 +62,12 @@ class ClipKernelsTest {
     void aLateFrameIsWhatFfmpegsOwnKernelsGive(String encoder) {
         bench.ffmpeg("-i scene.y4m -threads 1 -c:v " + encoder + " clip.mkv");
         bench.runLikeNative("preview", "'source': 'b/clip.mkv', 'max_side': 328, 'at_ms': 400", "out.png");
+        // Our own decoders take no transport stream, so in that form the same frame comes from FFmpeg's.
+        if (encoder.startsWith("libx26")) {
+            bench.ffmpeg("-i clip.mkv -c copy clip.ts");
+            bench.runLikeNative("preview", "'source': 'b/clip.ts', 'max_side': 328, 'at_ms': 400", "ffmpegs.png");
+            assertThat(bench.read("out.png")).isEqualTo(bench.read("ffmpegs.png"));
+        }
     }
 
     /** Garbled frames reach motions and coefficients that no encoder writes. */

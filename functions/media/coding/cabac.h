@@ -1,30 +1,9 @@
-// The arithmetic decoder (section 9.3.4.3). Each bin waits for the one before it, so everything here serves to shorten
-// that chain, and to keep branches that depend on a bin out of it. MPS and LPS are the more and the less probable
-// symbol.
+// The arithmetic decoder of H.264 and HEVC (section 9.3.4.3 of the latter). Each bin waits for the one before it, so
+// everything here serves to shorten that chain, and to keep branches that depend on a bin out of it. MPS and LPS are
+// the more and the less probable symbol.
 #pragma once
 
 #include "io/vectors.h"
-
-// Where the contexts of each syntax element begin.
-enum {
-  SAO_MERGE_CONTEXT,
-  SAO_TYPE_CONTEXT,
-  SPLIT_CODING_CONTEXTS,
-  PARTITION_CONTEXT = SPLIT_CODING_CONTEXTS + 3,
-  PROBABLE_MODE_CONTEXT,
-  CHROMA_MODE_CONTEXT,
-  SPLIT_TRANSFORM_CONTEXTS,
-  LUMA_CODED_CONTEXTS = SPLIT_TRANSFORM_CONTEXTS + 3,
-  CHROMA_CODED_CONTEXTS = LUMA_CODED_CONTEXTS + 2,
-  QP_DELTA_CONTEXTS = CHROMA_CODED_CONTEXTS + 4,
-  LAST_X_CONTEXTS = QP_DELTA_CONTEXTS + 2,
-  LAST_Y_CONTEXTS = LAST_X_CONTEXTS + 18,
-  GROUP_CODED_CONTEXTS = LAST_Y_CONTEXTS + 18,
-  SIGNIFICANT_CONTEXTS = GROUP_CODED_CONTEXTS + 4,
-  ABOVE_ONE_CONTEXTS = SIGNIFICANT_CONTEXTS + 42,
-  ABOVE_TWO_CONTEXTS = ABOVE_ONE_CONTEXTS + 24,
-  CONTEXTS = ABOVE_TWO_CONTEXTS + 6,
-};
 
 // The range's nine bits are at the top of a word.
 enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
@@ -45,13 +24,13 @@ typedef struct {
 // follows an MPS. Of two plain tables, the compiler would choose one first and load from it afterwards.
 typedef struct {
   cabac decoder;
-  cabac_context contexts[256], after_mps[256], lps_changes[256];
+  cabac_context contexts[512], after_mps[256], lps_changes[256];
 } cabac_memory;
 
 extern cabac_memory cabac_state;
 
 void cabac_make_tables(void);
-void cabac_reset_contexts(int qp);
+void cabac_reset_context(int index, int slope, int offset, int qp);
 void cabac_clear(void);
 
 // Returns false if the bytes cannot begin a code.
@@ -95,6 +74,9 @@ INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
 
 INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }
 
+// Whether the code has ended where these bytes do. Zeros may follow it.
+bool cabac_is_at_end(const cabac *self, const uint8_t *end);
+
 INLINE bool cabac_terminates(cabac *self) {
   uint64_t two = UINT64_C(2) << RANGE_SHIFT;
   cabac_refill_if_short(self);
@@ -117,6 +99,16 @@ INLINE int peeked_ones(uint64_t peeked, int at_most) { return __builtin_clzll(pe
 INLINE void cabac_drop(cabac *self, uint64_t peeked, int bins) {
   self->gap = (self->gap << bins) - top_bits(peeked, bins) * self->range;
   self->spare -= bins;
+}
+
+// One bypassed bin is quicker without the division.
+INLINE uint32_t cabac_bypass_one(cabac *self) {
+  if (__builtin_expect(self->spare <= 0, false)) cabac_refill(self);
+  uint64_t half = self->range >> 1;
+  bool is_one = self->gap < half;
+  self->gap = (__builtin_unpredictable(is_one) ? self->gap : self->gap - half) << 1;
+  self->spare--;
+  return is_one;
 }
 
 INLINE uint32_t cabac_bypass(cabac *self, int bins) {

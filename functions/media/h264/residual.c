@@ -1,0 +1,231 @@
+// Reads a macroblock's coefficients, and adds their transforms to its prediction (sections 7.3.5.3, 8.5 and 9.3.3.1.3).
+
+#include "../codecs/vector/h264_transform.h"
+#include "coding/pairs.h"
+#include "h264/state.h"
+
+// The kinds of block.
+enum { LUMA_DC, LUMA_AC, LUMA, CHROMA_DC, CHROMA_AC, LARGE };
+
+// Two blocks of 4 x 4 are transformed at once, so the coefficient at (x, y) is number  8 * x + 2 * y + which.
+// In a block of 8 x 8 it is number  8 * x + y.  A step of a scan has that number in its low byte, and above it 64 times
+// its scale.
+typedef uint32_t step;
+
+static struct {
+  step small_scans[64][16], large_scans[64][64], luma_dc_scan[16], chroma_dc_scan[16];  // The first two are by QP.
+  int16_t blocks[4][64], dcs[64];                                                       // Zeros between macroblocks.
+} tables __attribute__((aligned(16)));
+
+static void make_scan(step *scan, int side, int qp) {
+  static const uint8_t SMALL[6][3] = {{10, 13, 16}, {11, 14, 18}, {13, 16, 20},
+                                      {14, 18, 23}, {16, 20, 25}, {18, 23, 29}};
+  static const uint8_t LARGE_SCALES[6][6] = {{20, 18, 32, 19, 25, 24}, {22, 19, 35, 21, 28, 26},
+                                             {26, 23, 42, 24, 33, 31}, {28, 25, 45, 26, 35, 33},
+                                             {32, 28, 51, 30, 40, 38}, {36, 32, 58, 34, 46, 43}};
+  static const uint8_t LARGE_CLASSES[4][4] = {{0, 3, 4, 3}, {3, 1, 5, 1}, {4, 5, 2, 5}, {3, 1, 5, 1}};
+  ROLLED (int diagonal = 0; diagonal < 2 * side - 1; diagonal++) {
+    ROLLED (int i = most(0, diagonal - side + 1); i <= least(diagonal, side - 1); i++) {
+      int x = diagonal % 2 ? diagonal - i : i, y = diagonal - x;
+      int scale =
+          side == 4 ? 64 * SMALL[qp % 6][x % 2 + y % 2] : 16 * LARGE_SCALES[qp % 6][LARGE_CLASSES[y % 4][x % 4]];
+      *scan++ = scale << qp / 6 << 8 | (8 * x + 8 / side * y);
+    }
+  }
+}
+
+void h264_make_residual_tables(void) {
+  ROLLED (int qp = 0; qp <= H264_MAX_QP; qp++)
+    make_scan(tables.small_scans[qp], 4, qp), make_scan(tables.large_scans[qp], 8, qp);
+  for (int i = 0; i < 16; i++)
+    tables.luma_dc_scan[i] = 64 << 8 | (uint8_t)tables.small_scans[0][i], tables.chroma_dc_scan[i] = 64 << 8 | 2 * i;
+}
+
+void h264_release_residual(void) { memset(&tables, 0, sizeof tables); }
+
+INLINE cabac_context *context_at(int index) { return &cabac_state.contexts[index & 511]; }
+
+// Each coefficient has a flag, and after a set one comes another that says whether it was the last. No processor can
+// predict those, so each turn of this loop reads one flag of either kind, and only the end of the block is a branch.
+INLINE uint64_t read_significance(cabac *coder, int first_context, int count, bool is_large) {
+  enum { TO_LAST = 61, LARGE_TO_LAST = 15 };
+  static const uint8_t SIGNIFICANT[64] = {1,  2, 3, 4, 5,  5,  4,  4,  3, 3, 4,  4,  4,  5,  5,  4,  4,  4,  4,  3, 3,
+                                          6,  7, 7, 7, 8,  9,  10, 9,  8, 7, 7,  6,  11, 12, 13, 11, 6,  7,  8,  9, 14,
+                                          10, 9, 8, 6, 11, 12, 13, 11, 6, 9, 14, 10, 9,  11, 12, 13, 11, 14, 10, 12};
+  static const uint8_t LAST[64] = {0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2,
+                                   2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4,
+                                   4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7, 7, 8, 8, 8};
+  uint64_t significant = 0, was_set = 0, place = 0;
+  for (uint32_t context = 0;;) {
+    uint32_t if_clear = is_large ? SIGNIFICANT[place & 63] : place + 1,
+             if_set = is_large ? LARGE_TO_LAST + LAST[place & 63] : place + TO_LAST;
+    uint64_t is_set = cabac_bin_in(coder, context_at(first_context) + (uint8_t)context);
+    if (is_set & was_set) return significant;
+    context = __builtin_unpredictable(is_set) ? if_set : if_clear;
+    significant |= is_set << place, place += 1 - is_set, was_set = is_set;
+    if (place == count - 1u) return significant | UINT64_C(1) << place;
+  }
+}
+
+INLINE void read_levels(cabac *coder, uint64_t significant, int first_context, const step *scan, int16_t *block) {
+  enum { MAX_UNARY = 15, MAX_ONES = 15, ABOVE_TWO_CONTEXTS = 5 };
+  for (uint8_t ones_context = 1, larger = 0; significant != 0;) {
+    int place = 63 - __builtin_clzll(significant);
+    uint32_t level = 1;
+    significant ^= UINT64_C(1) << place;
+    if (cabac_bin_in(coder, context_at(first_context) + ones_context)) {
+      cabac_context *stored = context_at(first_context) + ABOVE_TWO_CONTEXTS + larger, context = *stored;
+      ROLLED (level = 2; level < MAX_UNARY && cabac_bin_in(coder, &context);) level++;
+      *stored = context, ones_context = 0, larger += larger < 4;
+      if (level == MAX_UNARY) {
+        int ones = cabac_bypass_unary(coder, MAX_ONES);
+        h264.is_damaged |= ones == MAX_ONES;
+        level += (1 << ones) - 1 + cabac_bypass(coder, ones);
+      }
+    } else {
+      ones_context += ones_context - 1u < 3;
+    }
+    uint32_t is_negative = -cabac_bypass_one(coder),
+             scaled = ((level ^ is_negative) - is_negative) * (scan[place & 63] >> 8);
+    block[scan[place & 63] & 63] = (scaled + 32) >> 6;
+  }
+}
+
+// The scan and the block count from the start of `tables`. Returns whether it has any coefficients.
+static __attribute__((noinline)) bool read_small(int kind, int neighbours, unsigned scan, unsigned block) {
+  static const uint8_t COUNTS[8] = {16, 15, 16, 4, 15}, SIGNIFICANCE[8] = {105, 120, 134, 149, 152},
+                       LEVELS[8] = {0, 10, 20, 30, 39};
+  enum { LEVEL_CONTEXTS = 227 };
+  cabac coder = *in;
+  bool is_coded = cabac_bin(&coder, CODED_CONTEXTS + 4 * kind + neighbours);
+  if (is_coded) {
+    uint64_t significant = read_significance(&coder, SIGNIFICANCE[kind & 7], COUNTS[kind & 7], false);
+    read_levels(&coder, significant, LEVEL_CONTEXTS + LEVELS[kind & 7], (const step *)&tables + (scan & 0x1FFF),
+                (int16_t *)&tables + (block & 0x3FFF));
+  }
+  *in = coder;
+  return is_coded;
+}
+
+INLINE bool read_block(int kind, uint32_t left, uint32_t upper, const step *scan, int16_t *block) {
+  return read_small(kind, (left & 1) + 2 * (upper & 1), scan - (const step *)&tables, block - (int16_t *)&tables);
+}
+
+static __attribute__((noinline)) void add_large(uint8_t *to) {
+  enum { SIGNIFICANCE_CONTEXTS = 402, LEVEL_CONTEXTS = 426 };
+  cabac coder = *in;
+  read_levels(&coder, read_significance(&coder, SIGNIFICANCE_CONTEXTS, 64, true), LEVEL_CONTEXTS,
+              tables.large_scans[h264.qp & 63], tables.blocks[0]);
+  *in = coder;
+  add_transform_8x8(to, FRAME_STRIDE, tables.blocks[0], transform_8, 6);
+}
+
+// In luma, only the first of the two blocks is used.
+INLINE void add_pair(uint8_t *to, int16_t *block, bool is_chroma) {
+  lanes rows[4];
+  UNROLLED (int i = 0; i < 4; i++)
+    rows[i] = load_lanes(block + 8 * i), wasm_v128_store(block + 8 * i, wasm_i8x16_splat(0));
+  transform_4(rows), transpose_pairs(rows), transform_4(rows);
+  UNROLLED (int i = 0; i < 4; i++, to += FRAME_STRIDE) {
+    lanes row = (lanes)rounded_shift((v128_t)rows[i], 6);
+    v128_t before = is_chroma ? wasm_u16x8_load8x8(to) : wasm_u16x8_extend_low_u8x16(wasm_v128_load32_zero(to));
+    store_as_pixels(
+        to, (v128_t)((lanes)before + (is_chroma ? row : __builtin_shufflevector(row, row, 0, 2, 4, 6, 0, 2, 4, 6))),
+        is_chroma ? 8 : 4);
+  }
+}
+
+INLINE uint32_t first_scale(int qp) { return tables.small_scans[qp & 63][0] >> 14; }
+
+static void transform_luma_dcs(void) {
+  int values[16];
+  for (int i = 0; i < 16; i++) values[i] = tables.dcs[2 * i];
+  UNROLLED (int pass = 0; pass < 8; pass++) {
+    int apart = pass < 4 ? 1 : 4, *v = values + pass % 4 * (5 - apart);
+    int a = v[0] + v[apart], b = v[0] - v[apart], c = v[2 * apart] + v[3 * apart], d = v[2 * apart] - v[3 * apart];
+    v[0] = a + c, v[apart] = a - c, v[2 * apart] = b - d, v[3 * apart] = b + d;
+  }
+  for (int i = 0; i < 16; i++) tables.dcs[2 * i] = (values[i] * first_scale(h264.qp) + 2) >> 2;
+}
+
+// The masks are those of `macroblock.coded`.
+INLINE uint32_t read_small_luma(int pattern, bool has_dc, const uint8_t *modes, uint32_t lefts, uint32_t uppers) {
+  uint32_t coded = 0;
+  if (has_dc && read_block(LUMA_DC, lefts >> DC_CODED, uppers >> DC_CODED, tables.luma_dc_scan, tables.dcs))
+    coded = 1 << DC_CODED, transform_luma_dcs();
+  ROLLED (int quarters = has_dc || modes != NULL ? 15 : pattern & 15; quarters != 0; quarters &= quarters - 1) {
+    ROLLED (int quarter = __builtin_ctz(quarters), i = 0; i < 4; i++) {
+      int x = quarter % 2 * 2 + i % 2, y = (quarter & 2) + i / 2, at = 4 * y + x;
+      if (modes != NULL) h264_predict_4x4(x, y, modes[8 * y + x] - 1);
+      uint32_t left = x > 0 ? coded >> (at - 1) : lefts >> (at + 3),
+               upper = y > 0 ? coded >> (at - 4) : uppers >> (at + 12);
+      bool is_coded = pattern >> quarter & 1 && read_block(LUMA - has_dc, left, upper,
+                                                           tables.small_scans[h264.qp & 63] + has_dc, tables.blocks[0]);
+      coded |= is_coded << at;
+      if (has_dc) tables.blocks[0][0] = tables.dcs[(8 * x + 2 * y) & 31], tables.dcs[(8 * x + 2 * y) & 31] = 0;
+      if (is_coded || tables.blocks[0][0] != 0)
+        add_pair(h264.luma + 4 * (y * FRAME_STRIDE + x), tables.blocks[0], false);
+    }
+  }
+  return coded;
+}
+
+INLINE uint32_t read_large_luma(int pattern, const uint8_t *modes) {
+  uint32_t coded = 0;
+  ROLLED (int quarters = modes != NULL ? 15 : pattern & 15; quarters != 0; quarters &= quarters - 1) {
+    int quarter = __builtin_ctz(quarters), x = quarter % 2 * 2, y = quarter & 2;
+    if (modes != NULL) h264_predict_8x8(x, y, modes[8 * y + x] - 1);
+    if (pattern >> quarter & 1) coded |= 0x33 << (4 * y + x), add_large(h264.luma + 4 * (y * FRAME_STRIDE + x));
+  }
+  return coded;
+}
+
+// Returns the DC of each of the four pairs of blocks.
+INLINE v128_t transform_chroma_dcs(int qp) {
+  lanes v = load_lanes(tables.dcs);
+  wasm_v128_store(tables.dcs, wasm_i8x16_splat(0));
+  v = __builtin_shufflevector(v, v, 2, 3, 0, 1, 6, 7, 4, 5) + v * (lanes){1, 1, -1, -1, 1, 1, -1, -1};
+  v = __builtin_shufflevector(v, v, 4, 5, 6, 7, 0, 1, 2, 3) + v * (lanes){1, 1, 1, 1, -1, -1, -1, -1};
+  v128_t scale = wasm_i16x8_splat(first_scale(qp));
+  return wasm_i16x8_narrow_i32x4(wasm_i32x4_extmul_low_i16x8((v128_t)v, scale) >> 1,
+                                 wasm_i32x4_extmul_high_i16x8((v128_t)v, scale) >> 1);
+}
+
+INLINE uint32_t read_chroma(bool has_ac, uint32_t lefts, uint32_t uppers) {
+  uint32_t coded = 0;
+  int qp = chroma_qp_of(h264.qp);
+  ROLLED (int at = DC_CODED + 1; at <= DC_CODED + 2; at++) {
+    coded |= read_block(CHROMA_DC, lefts >> at, uppers >> at, tables.chroma_dc_scan, tables.dcs + at - DC_CODED - 1)
+             << at;
+  }
+  ROLLED (int i = 0; has_ac && i < 8; i++) {
+    int at = CHROMA_CODED + i;
+    uint32_t left = i & 1 ? coded >> (at - 1) : lefts >> (at + 1),
+             upper = i & 2 ? coded >> (at - 2) : uppers >> (at + 2);
+    coded |= read_block(CHROMA_AC, left, upper, tables.small_scans[qp & 63] + 1, tables.blocks[i % 4] + i / 4) << at;
+  }
+  v128_t dcs = transform_chroma_dcs(qp);
+  if (has_ac) {
+    UNROLLED (int i = 0; i < 4; i++) memcpy(tables.blocks[i], &(int32_t){dcs[i]}, sizeof(int32_t));
+    ROLLED (int i = 0; i < 4; i++) add_pair(h264.chroma + i / 2 * 4 * FRAME_STRIDE + i % 2 * 8, tables.blocks[i], true);
+    return coded;
+  }
+  dcs = rounded_shift(dcs, 6);
+  uint8_t *to = h264.chroma;
+  UNROLLED (int y = 0; y < 8; y++, to += FRAME_STRIDE) {
+    v128_t low = wasm_i16x8_add(wasm_u16x8_load8x8(to), wasm_i32x4_splat(dcs[y / 4 * 2]));
+    wasm_v128_store(to, wasm_u8x16_narrow_i16x8(
+                            low, wasm_i16x8_add(wasm_u16x8_load8x8(to + 8), wasm_i32x4_splat(dcs[y / 4 * 2 + 1]))));
+  }
+  return coded;
+}
+
+// To an intra macroblock, one that is not there counts as coded.
+void h264_read_residual(int pattern, bool has_luma_dc, const uint8_t *modes) {
+  macroblock *own = own_macroblock();
+  uint32_t lefts = h264.x > 0 ? own[-1].coded : -own->is_intra,
+           uppers = h264.has_above ? upper_macroblock()->coded : -own->is_intra;
+  own->coded = own->has_large_transform ? read_large_luma(pattern, modes)
+                                        : read_small_luma(pattern, has_luma_dc, modes, lefts, uppers);
+  if (pattern >= 16) own->coded |= read_chroma(pattern >= 32, lefts, uppers);
+}
