@@ -97,7 +97,7 @@ final class BenchOptions {
     @Option(
             names = "--mix",
             paramLabel = "MIX",
-            description = "reference, phones, or the reference's jobs with other weights, as in 70,10,10,10 for"
+            description = "reference, phones, real, or the reference's jobs with other weights, as in 70,10,10,10 for"
                     + " thumbnails, previews, transcodes and sheets. Default: reference.")
     String mixName = "reference";
 
@@ -165,8 +165,9 @@ final class BenchOptions {
         return switch (mixName) {
             case "reference" -> MixSpec.REFERENCE;
             case "phones" -> MixSpec.PHONES;
+            case "real" -> MixSpec.REAL;
             default -> {
-                List<Integer> weights = numbers("--mix, unless it is reference or phones,", mixName, 4);
+                List<Integer> weights = numbers("--mix, unless it is reference, phones or real,", mixName, 4);
                 yield MixSpec.REFERENCE.withWeights(weights.get(0), weights.get(1), weights.get(2), weights.get(3));
             }
         };

@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "codecs",
-        header = "Measure the CPU time and quality of each media job, and of both mixes' mean call, without a cluster.",
+        header = "Measure the CPU time and quality of each media job, and of each mix's mean call, without a cluster.",
         description = "A row takes seconds, once the native engine has compiled its function.",
         sortOptions = false,
         footer = {
@@ -93,6 +93,7 @@ public final class CodecsBenchCommand implements Runnable {
         }
         printMeanCall("reference mix", Row::percentOfReference);
         printMeanCall("mix of phones", Row::percentOfPhones);
+        printMeanCall("real mix", Row::percentOfReal);
         if (json != null) {
             Json.write(json, Map.of("seed", seed, "rows", measured));
         }
@@ -117,7 +118,7 @@ public final class CodecsBenchCommand implements Runnable {
 
     private String times(String name, ToDoubleFunction<String> millis) {
         double ours = millis.applyAsDouble(OURS);
-        String line = "%-14s %6.1f ms  native %6.1f".formatted(name, ours, millis.applyAsDouble(NATIVE));
+        String line = "%-20s %6.1f ms  native %6.1f".formatted(name, ours, millis.applyAsDouble(NATIVE));
         return other == null
                 ? line
                 : line

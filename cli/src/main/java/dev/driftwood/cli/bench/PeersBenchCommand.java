@@ -47,7 +47,7 @@ public final class PeersBenchCommand implements Runnable {
                     "give at least one round, and for unshaped links --rows unshaped, not --unshaped");
         }
         if (options.hasOwnWeights()) {
-            throw new CommandException("sharp makes only thumbnails, so here --mix is reference or phones");
+            throw new CommandException("sharp makes only thumbnails, so here --mix is reference, phones or real");
         }
         SharpService.install();
         BenchmarkPlan plan = options.plan();

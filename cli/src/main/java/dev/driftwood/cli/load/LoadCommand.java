@@ -44,7 +44,8 @@ public final class LoadCommand {
     enum MixName {
         THUMBNAILS,
         REFERENCE,
-        PHONES
+        PHONES,
+        REAL
     }
 
     /** The cluster, and which of the clients this one is. */
@@ -92,6 +93,7 @@ public final class LoadCommand {
                 case THUMBNAILS -> MixSpec.REFERENCE.withWeights(1, 0, 0, 0);
                 case REFERENCE -> MixSpec.REFERENCE;
                 case PHONES -> MixSpec.PHONES;
+                case REAL -> MixSpec.REAL;
             };
             var objects = new CorpusSpec(
                     seed, photos, CorpusSpec.REFERENCE_MEDIAN_BYTES, CorpusSpec.REFERENCE_SIGMA, traffic.profile());

@@ -4,6 +4,7 @@ import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.media.MediaObject.Kind;
 import dev.driftwood.lab.media.synthesis.Clips;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.lab.media.synthesis.RealClip;
 import dev.driftwood.lab.media.synthesis.Recordings;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -71,7 +73,7 @@ public record Corpus(Path folder, List<MediaObject> objects) {
 
     /** The corpus that an earlier call left under {@code shelf}, or else a new one, which is left there. */
     public static Corpus kept(CorpusSpec spec, Path shelf) {
-        String suffix = spec.profile() == MediaProfile.PHONES ? "-phones" : "";
+        String suffix = spec.profile() == MediaProfile.REFERENCE ? "" : "-" + spec.profile().name().toLowerCase(Locale.ROOT);
         Path folder = shelf.resolve(
                 "%d-%d-%d-%s%s".formatted(spec.seed(), spec.objects(), spec.medianBytes(), spec.sigma(), suffix));
         Path index = folder.resolve("index.json");
@@ -128,6 +130,10 @@ public record Corpus(Path folder, List<MediaObject> objects) {
 
     /** HEVC holds a clip of the same length in half the bytes. */
     private static Order clip(CorpusSpec spec, int rank, long seed, long bytes) {
+        if (spec.profile() == MediaProfile.REAL) {
+            RealClip clip = RealClip.ofRank(rank);
+            return new Order(name("clip", rank, clip.extension()), Kind.CLIP, file -> clip.write(file, seed, bytes));
+        }
         if (spec.profile() == MediaProfile.PHONES && rank % 2 == 1) {
             long fewer = Math.min(bytes, LONGEST_HEVC * spec.medianBytes()) / 2;
             return new Order(
@@ -137,21 +143,22 @@ public record Corpus(Path folder, List<MediaObject> objects) {
     }
 
     private static Order recording(CorpusSpec spec, int rank, long seed, long bytes) {
-        boolean isAac = spec.profile() == MediaProfile.PHONES;
+        boolean isAac = spec.profile() != MediaProfile.REFERENCE;
         String name = name("recording", rank, isAac ? "m4a" : rank % 2 == 0 ? "flac" : "wav");
         return new Order(
                 name, Kind.RECORDING, file -> Recordings.write(file, seed, isAac ? bytes / FLAC_OVER_AAC : bytes));
     }
 
     private static Order photo(CorpusSpec spec, int rank, long seed, long bytes) {
-        if (spec.profile() == MediaProfile.PHONES && rank % PHOTOS_FOR_A_HEIC == PHOTOS_FOR_A_HEIC - 1) {
+        boolean isReal = spec.profile() == MediaProfile.REAL;
+        if (spec.profile() != MediaProfile.REFERENCE && rank % PHOTOS_FOR_A_HEIC == PHOTOS_FOR_A_HEIC - 1) {
             return new Order(name("photo", rank, "heic"), Kind.HEIC_PHOTO, file -> {
-                Photos.writeHeic(file, seed);
+                if (isReal) {Photos.writeRealHeic(file, seed);} else {Photos.writeHeic(file, seed);}
                 return Duration.ZERO;
             });
         }
         return new Order(name("photo", rank, "jpg"), Kind.PHOTO, file -> {
-            Photos.write(file, seed, bytes);
+            if (isReal) {Photos.writeReal(file, seed);} else {Photos.write(file, seed, bytes);}
             return Duration.ZERO;
         });
     }

@@ -32,7 +32,7 @@ public final class Mix {
 
     public Mix(Corpus corpus, MixSpec spec) {
         this.spec = spec;
-        this.strata = (spec.profile() == MediaProfile.PHONES ? phones(corpus, spec) : reference(corpus, spec))
+        this.strata = (spec.profile() == MediaProfile.REFERENCE ? reference(corpus, spec) : phones(corpus, spec))
                 .filter(stratum -> stratum.weight() > 0)
                 .toList();
         this.totalWeight = strata.stream().mapToInt(Stratum::weight).sum();

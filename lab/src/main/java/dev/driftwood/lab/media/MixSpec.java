@@ -14,6 +14,7 @@ public record MixSpec(
         MediaProfile profile) {
     public static final MixSpec REFERENCE = new MixSpec(70, 10, 10, 10, 0.9, 16, 256, MediaProfile.REFERENCE);
     public static final MixSpec PHONES = new MixSpec(80, 10, 5, 5, 0.9, 16, 256, MediaProfile.PHONES);
+    public static final MixSpec REAL = new MixSpec(80, 10, 5, 5, 0.9, 16, 256, MediaProfile.REAL);
 
     public MixSpec {
         if ((thumbnails | previews | transcodes | contactSheets) <= 0) {

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkloadTest {
     private static final CorpusSpec SPEC = new CorpusSpec(7, 20, 2 << 20, 0.7);
@@ -113,10 +115,11 @@ class WorkloadTest {
         }
     }
 
-    @Test
-    void theMixOfPhonesHasItsSharesAndAllItsKindsOfJobSucceed(@TempDir Path folder) {
-        Corpus phones = Corpus.generate(new CorpusSpec(7, 20, 512 << 10, 0.7, MediaProfile.PHONES), folder);
-        Map<Job, Double> shares = new Mix(phones, MixSpec.PHONES).shares();
+    @ParameterizedTest
+    @EnumSource(names = {"PHONES", "REAL"})
+    void theMixesOfPhonesHaveTheirSharesAndAllTheirKindsOfJobSucceed(MediaProfile profile, @TempDir Path folder) {
+        Corpus phones = Corpus.generate(new CorpusSpec(7, 20, 512 << 10, 0.7, profile), folder);
+        Map<Job, Double> shares = new Mix(phones, profile == MediaProfile.REAL ? MixSpec.REAL : MixSpec.PHONES).shares();
         Function<Job, String> kind = job -> job.function() + job.source().replaceAll(".*\\.", " ");
         Map<String, List<Job>> byKind = shares.keySet().stream().collect(groupingBy(kind));
         ToDoubleFunction<String> shareOf = prefix -> shares.keySet().stream()

@@ -5,6 +5,7 @@ import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.synthesis.Clips;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.lab.media.synthesis.RealClip;
 import dev.driftwood.lab.media.synthesis.Recordings;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
@@ -12,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Objects of the corpus's median size, as files. Each is generated when it is first asked for, and then kept. */
 public record CodecSources(Path folder, long seed) {
@@ -21,6 +24,10 @@ public record CodecSources(Path folder, long seed) {
 
     static String name(String file) {
         return Corpus.BUCKET + "/" + file;
+    }
+
+    static String fileOf(RealClip clip) {
+        return "real-" + clip.name().toLowerCase(Locale.ROOT).replace('_', '-') + "." + clip.extension();
     }
 
     /** Copies a user's file in, and returns the name that it has here. */
@@ -54,10 +61,14 @@ public record CodecSources(Path folder, long seed) {
             case "av1.mp4" -> convert("h264.mp4", ONE_SECOND + "-c:v libaom-av1 -usage realtime", to);
             case "tune.flac", "tune.wav" -> Recordings.write(to, seed, BYTES);
             case "tune.m4a" -> Recordings.write(to, seed, BYTES / 6);
-            case "sheet-0.json" -> writeSheet(to, 0);
-            case "sheet-1.json" -> writeSheet(to, 1);
-            case "sheet-2.json" -> writeSheet(to, 2);
-            default -> throw new IllegalArgumentException(kind);
+            case "sheet-0.json" -> writeSheet(to, "photo", 0);
+            case "sheet-1.json" -> writeSheet(to, "photo", 1);
+            case "sheet-2.json" -> writeSheet(to, "photo", 2);
+            case "real.jpg" -> Photos.writeReal(to, seed);
+            case "real.heic" -> Photos.writeRealHeic(to, seed);
+            case "real-sheet-1.json" -> writeSheet(to, "real", 1);
+            case "real-sheet-2.json" -> writeSheet(to, "real", 2);
+            default -> Stream.of(RealClip.values()).filter(clip -> fileOf(clip).equals(kind)).findFirst().orElseThrow().write(to, seed, BYTES);
         }
     }
 
@@ -68,9 +79,9 @@ public record CodecSources(Path folder, long seed) {
         new ExternalCommand(command).run();
     }
 
-    private static void writeSheet(Path to, int heics) {
+    private static void writeSheet(Path to, String stem, int heics) {
         List<String> photos = IntStream.range(0, 6)
-                .mapToObj(i -> name(i < heics ? "photo.heic" : "photo.jpg"))
+                .mapToObj(i -> name(stem + (i < heics ? ".heic" : ".jpg")))
                 .toList();
         Folders.replace(to, Json.compact(photos));
     }

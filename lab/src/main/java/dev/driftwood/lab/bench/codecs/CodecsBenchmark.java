@@ -37,7 +37,7 @@ public final class CodecsBenchmark {
 
     private static final String OUTPUT = "bench/output";
 
-    /** @param quality against a lossless picture that none of our code made. Sheets and sounds have none */
+    /** @param quality against a lossless picture that none of our code made. Sheets, sounds and HDR clips have none */
     public record Output(int bytes, Psnr.@Nullable Quality quality) {}
 
     /** @param cpuMillis of each contender in each round */
@@ -147,13 +147,24 @@ public final class CodecsBenchmark {
         return Folders.readBytes(png);
     }
 
+    /** Tone mapping is a matter of taste, so no other program's picture of it can judge ours. */
+    private static boolean isHdr(Path clip) {
+        String curves = ExternalCommand.of("ffprobe", "-v", "error", "-show_entries", "stream=color_transfer", "" + clip).run();
+        return curves.contains("arib-std-b67") || curves.contains("smpte2084");
+    }
+
     /** All the pixels of the photo or the frame, upright and in sRGB. */
     private @Nullable Path original(Job job, Path source, long frameMs) {
         Path pixels = sources.folder().resolve("original.ppm");
         // vips ignores the code points by which the generated HEIC says that it is in Display P3.
-        String assumed = source.endsWith("photo.heic") ? "p3" : "srgb";
+        String assumed = source.endsWith("photo.heic") || source.endsWith("real.heic") ? "p3" : "srgb";
         switch (job.function()) {
-            case "preview" -> CommandTimer.ffmpeg(source, CommandTimer.seekMs(frameMs), "-frames:v 1", pixels);
+            case "preview" -> {
+                if (isHdr(source)) {
+                    return null;
+                }
+                CommandTimer.ffmpeg(source, CommandTimer.seekMs(frameMs), "-frames:v 1", pixels);
+            }
             case "thumbnail" ->
                 ExternalCommand.of(
                                 "vips",

@@ -80,7 +80,7 @@ record PlatformCost(BenchmarkCluster rig, OptionalDouble rate) {
         String what = "ms of platform CPU for a call, beside %.1f ms of guest code (cpu_micros hides %.1f ms)"
                 .formatted(ownMs, run.all().guestCpuMs() - ownMs);
         return Finding.atMost(
-                "platform", what, run.cpuMs() - ownMs, rig.plan().mix().profile() == MediaProfile.PHONES ? 20 : 12);
+                "platform", what, run.cpuMs() - ownMs, rig.plan().mix().profile() == MediaProfile.REFERENCE ? 12 : 20);
     }
 
     /** Of the samples that fell on these processes' guest threads, the share that was in a function's compiled code. */

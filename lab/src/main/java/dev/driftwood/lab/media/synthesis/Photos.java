@@ -2,6 +2,7 @@ package dev.driftwood.lab.media.synthesis;
 
 import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 
 /** Sequential JPEG photos of 3 to 2, as cameras write them, and HEIC photos as phones do. */
 public final class Photos {
@@ -19,11 +20,14 @@ public final class Photos {
     private static final int TILE_SIDE = 512;
     private static final int TILES_ACROSS = Math.ceilDiv(HEIC_WIDTH, TILE_SIDE);
     private static final int TILES_DOWN = Math.ceilDiv(HEIC_HEIGHT, TILE_SIDE);
-    private static final Encoder HEVC_TILES = new Encoder("ffmpeg", """
+    private static final String HEVC_TILES = """
             -v error -y -f ppm_pipe -i - -filter_threads 1 -vf format=yuvj420p,untile=%dx%d -colorspace smpte170m
-            -c:v libx265 -preset superfast -x265-params log-level=error:pools=none:frame-threads=1:keyint=1:info=0:qp=27
+            -c:v libx265 -preset superfast -x265-params log-level=error:frame-threads=1:keyint=1:info=0:%s
             -vsync passthrough -bitexact -movflags +faststart -f mp4
-            """.formatted(TILES_ACROSS, TILES_DOWN));
+            """;
+
+    /** Wavefronts, which need a pool of threads, scaling lists, and a QP that changes from block to block. */
+    private static final String REAL_TILES = "pools=1:scaling-list=default:aq-mode=1:qg-size=16:sao=1:signhide=0:crf=";
 
     private Photos() {}
 
@@ -45,10 +49,23 @@ public final class Photos {
 
     /** Writes 12 megapixels of Display P3 in 48 tiles. With an odd seed, the phone was held upright. */
     public static void writeHeic(Path file, long seed) {
-        int width = TILES_ACROSS * TILE_SIDE;
-        var exposure = new SyntheticPhoto(
-                seed, width, TILES_DOWN * TILE_SIDE, Math.ceilDiv(width, LANDSCAPE_WIDTH), PhotoGrain.CAMERA);
-        HEVC_TILES.encode(exposure::writeTo, file);
+        writeHeic(file, seed, "pools=none:qp=27");
+    }
+
+    /** The same with the coding tools that phones use, at 0.3 to 1.5 bits a pixel. */
+    public static void writeRealHeic(Path file, long seed) {
+        writeHeic(file, seed, REAL_TILES + new SplittableRandom(seed).nextInt(16, 23));
+    }
+
+    /** Writes a JPEG of 12 megapixels, at 1.3 to 3.3 bits a pixel. */
+    public static void writeReal(Path file, long seed) {
+        new Encoder("cjpeg", "-quality %d -outfile".formatted(new SplittableRandom(seed).nextInt(77, 95)))
+                .encode(exposure(seed, HEIC_WIDTH, HEIC_HEIGHT)::writeTo, file);
+    }
+
+    private static void writeHeic(Path file, long seed, String coding) {
+        new Encoder("ffmpeg", HEVC_TILES.formatted(TILES_ACROSS, TILES_DOWN, coding))
+                .encode(exposure(seed, TILES_ACROSS * TILE_SIDE, TILES_DOWN * TILE_SIDE)::writeTo, file);
         TiledHeic heic = TiledHeic.ofFrames(Folders.readBytes(file), TILE_SIDE)
                 .inDisplayP3()
                 .turned(seed % 2 == 0 ? 0 : 3);
@@ -57,6 +74,10 @@ public final class Photos {
 
     private static SyntheticPhoto exposure(long seed, double pixels) {
         int width = (int) Math.sqrt(pixels * 3 / 2);
-        return new SyntheticPhoto(seed, width, width * 2 / 3, Math.ceilDiv(width, LANDSCAPE_WIDTH), PhotoGrain.CAMERA);
+        return exposure(seed, width, width * 2 / 3);
+    }
+
+    private static SyntheticPhoto exposure(long seed, int width, int height) {
+        return new SyntheticPhoto(seed, width, height, Math.ceilDiv(width, LANDSCAPE_WIDTH), PhotoGrain.CAMERA);
     }
 }
