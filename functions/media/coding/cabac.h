@@ -17,13 +17,13 @@ typedef struct {
   uint64_t range;
   uint64_t gap;   // The range less the offset less one. Below its top nine bits, the coming bits follow, inverted.
   int64_t spare;  // How many of those there are.
-  const uint8_t *next;
 } cabac;
 
 // A byte can index each array, which spares the bounds checks. What follows an LPS is kept as its difference from what
 // follows an MPS. Of two plain tables, the compiler would choose one first and load from it afterwards.
 typedef struct {
   cabac decoder;
+  const uint8_t *next;  // It is seldom needed, so a copy of the decoder in registers leaves it here.
   cabac_context contexts[512], after_mps[256], lps_changes[256];
 } cabac_memory;
 
@@ -36,17 +36,18 @@ void cabac_clear(void);
 // Returns false if the bytes cannot begin a code.
 INLINE bool cabac_start(cabac *self, const uint8_t *bytes) {
   uint64_t range = UINT64_C(510) << RANGE_SHIFT;
-  *self = (cabac){range, range - load8_big_endian(bytes) - 1, 7 * 8 - 9, bytes + 7};
+  *self = (cabac){range, range - load8_big_endian(bytes) - 1, 7 * 8 - 9};
+  cabac_state.next = bytes + 7;
   return self->gap < range;
 }
 
 // The byte after the last one of which a bit has been used.
-INLINE const uint8_t *cabac_position(const cabac *self) { return self->next - (self->spare >> 3); }
+INLINE const uint8_t *cabac_position(const cabac *self) { return cabac_state.next - (self->spare >> 3); }
 
 INLINE void cabac_refill(cabac *self) {
   int64_t room = RANGE_SHIFT - self->spare;
-  self->gap |= ~load8_big_endian(self->next) >> (8 + self->spare) >> 1;
-  self->next += room >> 3;
+  self->gap |= ~load8_big_endian(cabac_state.next) >> (8 + self->spare) >> 1;
+  cabac_state.next += room >> 3;
   self->spare += room & ~7;
 }
 
@@ -59,17 +60,23 @@ INLINE void cabac_renormalise(cabac *self, uint64_t range, uint64_t gap) {
   self->range = range << shift, self->gap = gap << shift, self->spare -= shift;
 }
 
-INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
-  cabac_refill_if_short(self);
+// Returns whether it is the LPS, which is known sooner than the bin.
+INLINE bool cabac_is_lps(cabac *self, cabac_context *context) {
   uint8_t state = *context;
   cabac_context if_mps = cabac_state.after_mps[state], if_lps = if_mps + cabac_state.lps_changes[state];
   uint64_t lps_range = *context << (self->range >> 58 & 24) & UINT64_C(255) << RANGE_SHIFT;
   uint64_t mps_range = self->range - lps_range, lps_gap = self->gap, mps_gap = lps_gap - lps_range;
   bool is_lps = lps_gap < lps_range;
-  cabac_context next = *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
+  *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
   cabac_renormalise(self, __builtin_unpredictable(is_lps) ? lps_range : mps_range,
                     __builtin_unpredictable(is_lps) ? lps_gap : mps_gap);
-  return next >> 63;
+  return is_lps;
+}
+
+INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
+  cabac_refill_if_short(self);
+  cabac_is_lps(self, context);
+  return *context >> 63;
 }
 
 INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }

@@ -27,3 +27,14 @@ void copy_clamped(uint8_t *to, const uint8_t *plane, int plane_width, int plane_
       wasm_v128_store(to + at, repeated(line + (plane_width - 1) * bytes, bytes));
   }
 }
+
+void frame_warm_rows(const coded_frame *self, int top, int bottom, int first_byte, int end_byte) {
+  enum { CACHE_LINE_BYTES = 64 };
+  uint32_t all = 0;
+  ROLLED (int y = top; y < bottom; y += 2) {
+    const uint8_t *luma = self->luma + y * FRAME_STRIDE, *chroma = self->chroma + y / 2 * FRAME_STRIDE;
+    ROLLED (int x = first_byte; x < end_byte; x += CACHE_LINE_BYTES)
+      all |= luma[x] | luma[x + FRAME_STRIDE] | chroma[x];
+  }
+  *(volatile uint32_t *)&all = all;
+}

@@ -43,6 +43,10 @@ bool frame_refers_to(coded_frame *self, coded_frame *other);
 void copy_clamped(uint8_t *to, const uint8_t *plane, int plane_width, int plane_height, int x, int y, int width,
                   int height, int bytes);
 
+// Reads these rows of luma and their chroma from end to end, which the processor streams into its cache. Blocks would
+// fetch them a few lines at a time, and wait for each. WebAssembly has no instruction that only prefetches.
+void frame_warm_rows(const coded_frame *self, int top, int bottom, int first_byte, int end_byte);
+
 // A decoder has static state, so only one sequence can use it at a time. Whatever returns false has declined.
 typedef struct {
   int motion_bytes;  // For each 16 x 16 pixels.

@@ -12,7 +12,18 @@ enum { LUMA_DC, LUMA_AC, LUMA, CHROMA_DC, CHROMA_AC, LARGE };
 // its scale.
 typedef uint32_t step;
 
+// Each coefficient has a flag, and after a set one comes another that says whether it was the last. No processor can
+// predict those, so they are the nodes of a machine, and only its end is a branch. A link to a node is
+//
+//   whether the block ends (1 bit) | the place in the scan (6) | whether that has a coefficient (1) | its context (8)
+//
+// and a node is its links after a 0 and a 1, and then the same two the other way around.
+typedef uint64_t node;
+enum { ENDS = 0x8000, SMALL_FLAG_CONTEXTS = 105, LARGE_FLAG_CONTEXTS = 402 };
+
 static struct {
+  node nodes[8][128];   // By kind of block.
+  uint8_t places[256];  // Of a block's coefficients: twice each, plus one.
   step small_scans[64][16], large_scans[64][64], luma_dc_scan[16], chroma_dc_scan[16];  // The first two are by QP.
   int16_t blocks[4][64], dcs[64];                                                       // Zeros between macroblocks.
 } tables __attribute__((aligned(16)));
@@ -34,7 +45,26 @@ static void make_scan(step *scan, int side, int qp) {
   }
 }
 
+static const uint8_t FIRST_FLAGS[8] = {0, 15, 29, 44, 47};
+
+static void make_nodes(int kind, int count) {
+  enum { TO_LAST = 61, LARGE_TO_LAST = 15 };
+  static const uint8_t SIGNIFICANT[64] = {
+      0, 1, 2,  3,  4,  5,  5, 4, 4, 3, 3,  4,  4, 4, 5, 5,  4,  4,  4,  4, 3, 3,  6,  7, 7,  7,  8,  9,  10, 9,  8, 7,
+      7, 6, 11, 12, 13, 11, 6, 7, 8, 9, 14, 10, 9, 8, 6, 11, 12, 13, 11, 6, 9, 14, 10, 9, 11, 12, 13, 11, 14, 10, 12};
+  ROLLED (int place = 0, next = 1; next < count; place++, next++) {
+    int last = place == 0 ? 0 : place < 32 ? 1 + place / 16 : place < 48 ? place / 8 - 1 : place / 4 - 7;
+    node onward = next + 1 == count ? ENDS | (2 * next + 1) << 8
+                                    : 2 * next << 8 | (kind == LARGE ? SIGNIFICANT[next] : FIRST_FLAGS[kind] + next);
+    node to_last = (2 * place + 1) << 8 | (kind == LARGE ? LARGE_TO_LAST + last : FIRST_FLAGS[kind] + TO_LAST + place);
+    tables.nodes[kind][2 * place] = onward * 0x0001000000000001 + to_last * 0x100010000;
+    tables.nodes[kind][2 * place + 1] = onward * 0x0001000000000001 + (node)ENDS * 0x100010000;
+  }
+}
+
 void h264_make_residual_tables(void) {
+  static const uint8_t COUNTS[] = {16, 15, 16, 4, 15, 64};
+  ROLLED (int kind = 0; kind <= LARGE; kind++) make_nodes(kind, COUNTS[kind]);
   ROLLED (int qp = 0; qp <= H264_MAX_QP; qp++)
     make_scan(tables.small_scans[qp], 4, qp), make_scan(tables.large_scans[qp], 8, qp);
   for (int i = 0; i < 16; i++)
@@ -45,34 +75,25 @@ void h264_release_residual(void) { memset(&tables, 0, sizeof tables); }
 
 INLINE cabac_context *context_at(int index) { return &cabac_state.contexts[index & 511]; }
 
-// Each coefficient has a flag, and after a set one comes another that says whether it was the last. No processor can
-// predict those, so each turn of this loop reads one flag of either kind, and only the end of the block is a branch.
-INLINE uint64_t read_significance(cabac *coder, int first_context, int count, bool is_large) {
-  enum { TO_LAST = 61, LARGE_TO_LAST = 15 };
-  static const uint8_t SIGNIFICANT[64] = {1,  2, 3, 4, 5,  5,  4,  4,  3, 3, 4,  4,  4,  5,  5,  4,  4,  4,  4,  3, 3,
-                                          6,  7, 7, 7, 8,  9,  10, 9,  8, 7, 7,  6,  11, 12, 13, 11, 6,  7,  8,  9, 14,
-                                          10, 9, 8, 6, 11, 12, 13, 11, 6, 9, 14, 10, 9,  11, 12, 13, 11, 14, 10, 12};
-  static const uint8_t LAST[64] = {0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2,
-                                   2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4,
-                                   4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7, 7, 8, 8, 8};
-  uint64_t significant = 0, was_set = 0, place = 0;
-  for (uint32_t context = 0;;) {
-    uint32_t if_clear = is_large ? SIGNIFICANT[place & 63] : place + 1,
-             if_set = is_large ? LARGE_TO_LAST + LAST[place & 63] : place + TO_LAST;
-    uint64_t is_set = cabac_bin_in(coder, context_at(first_context) + (uint8_t)context);
-    if (is_set & was_set) return significant;
-    context = __builtin_unpredictable(is_set) ? if_set : if_clear;
-    significant |= is_set << place, place += 1 - is_set, was_set = is_set;
-    if (place == count - 1u) return significant | UINT64_C(1) << place;
+// Returns how many coefficients there are.
+INLINE uint8_t read_places(cabac *coder, int kind, int first_context) {
+  uint8_t count = 0;
+  for (uint32_t link = FIRST_FLAGS[kind & 7]; !(link & ENDS);) {
+    cabac_refill_if_short(coder);
+    cabac_context *context = &cabac_state.contexts[first_context + (uint8_t)link];
+    uint32_t links = tables.nodes[kind & 7][link >> 8 & 127] >> (*context << 5 & 63);
+    link = __builtin_unpredictable(cabac_is_lps(coder, context)) ? links >> 16 : links;
+    tables.places[count] = link >> 8;
+    count += link >> 8 & 1;
   }
+  return count;
 }
 
-INLINE void read_levels(cabac *coder, uint64_t significant, int first_context, const step *scan, int16_t *block) {
+INLINE void read_levels(cabac *coder, uint8_t count, int first_context, const step *scan, int16_t *block) {
   enum { MAX_UNARY = 15, MAX_ONES = 15, ABOVE_TWO_CONTEXTS = 5 };
-  for (uint8_t ones_context = 1, larger = 0; significant != 0;) {
-    int place = 63 - __builtin_clzll(significant);
+  for (uint8_t ones_context = 1, larger = 0; count != 0;) {
+    int place = tables.places[--count] >> 1;
     uint32_t level = 1;
-    significant ^= UINT64_C(1) << place;
     if (cabac_bin_in(coder, context_at(first_context) + ones_context)) {
       cabac_context *stored = context_at(first_context) + ABOVE_TWO_CONTEXTS + larger, context = *stored;
       ROLLED (level = 2; level < MAX_UNARY && cabac_bin_in(coder, &context);) level++;
@@ -93,15 +114,13 @@ INLINE void read_levels(cabac *coder, uint64_t significant, int first_context, c
 
 // The scan and the block count from the start of `tables`. Returns whether it has any coefficients.
 static __attribute__((noinline)) bool read_small(int kind, int neighbours, unsigned scan, unsigned block) {
-  static const uint8_t COUNTS[8] = {16, 15, 16, 4, 15}, SIGNIFICANCE[8] = {105, 120, 134, 149, 152},
-                       LEVELS[8] = {0, 10, 20, 30, 39};
+  static const uint8_t LEVELS[8] = {0, 10, 20, 30, 39};
   enum { LEVEL_CONTEXTS = 227 };
   cabac coder = *in;
   bool is_coded = cabac_bin(&coder, CODED_CONTEXTS + 4 * kind + neighbours);
   if (is_coded) {
-    uint64_t significant = read_significance(&coder, SIGNIFICANCE[kind & 7], COUNTS[kind & 7], false);
-    read_levels(&coder, significant, LEVEL_CONTEXTS + LEVELS[kind & 7], (const step *)&tables + (scan & 0x1FFF),
-                (int16_t *)&tables + (block & 0x3FFF));
+    read_levels(&coder, read_places(&coder, kind, SMALL_FLAG_CONTEXTS), LEVEL_CONTEXTS + LEVELS[kind & 7],
+                (const step *)&tables + (scan & 0x1FFF), (int16_t *)&tables + (block & 0x3FFF));
   }
   *in = coder;
   return is_coded;
@@ -112,10 +131,10 @@ INLINE bool read_block(int kind, uint32_t left, uint32_t upper, const step *scan
 }
 
 static __attribute__((noinline)) void add_large(uint8_t *to) {
-  enum { SIGNIFICANCE_CONTEXTS = 402, LEVEL_CONTEXTS = 426 };
+  enum { LEVEL_CONTEXTS = 426 };
   cabac coder = *in;
-  read_levels(&coder, read_significance(&coder, SIGNIFICANCE_CONTEXTS, 64, true), LEVEL_CONTEXTS,
-              tables.large_scans[h264.qp & 63], tables.blocks[0]);
+  read_levels(&coder, read_places(&coder, LARGE, LARGE_FLAG_CONTEXTS), LEVEL_CONTEXTS, tables.large_scans[h264.qp & 63],
+              tables.blocks[0]);
   *in = coder;
   add_transform_8x8(to, FRAME_STRIDE, tables.blocks[0], transform_8, 6);
 }

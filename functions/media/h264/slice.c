@@ -165,6 +165,12 @@ INLINE void mark_edges(macroblock *own, const macroblock *left, const macroblock
 
 static bool read_row(const uint8_t *end, bool *ends_slice) {
   int lists = h264.headers.slice.list_count;
+  // Blocks mostly take the first frame of a list, and reach a little below themselves.
+  ROLLED (int list = -1; list < lists; list++) {
+    int top = 16 * h264.y + (list < 0 ? 0 : 8);
+    frame_warm_rows(list < 0 ? h264.frame : h264.lists[list][0], top, least(top + 16, 16 * h264.rows), 0,
+                    16 * h264.columns);
+  }
   h264.luma = h264.frame->luma + 16 * h264.y * FRAME_STRIDE,
   h264.chroma = h264.frame->chroma + 8 * h264.y * FRAME_STRIDE;
   for (h264.x = 0; h264.x < h264.columns; h264.x++, h264.luma += 16, h264.chroma += 16) {

@@ -102,7 +102,20 @@ static bool go_to_next_row(void) {
   return ends_tile;
 }
 
+// Blocks mostly take the first frame of a list, and reach a little below themselves.
+static void warm_row(void) {
+  const hevc_headers *headers = &clip->headers;
+  int log = headers->tree_log, left = walk.x << log << sample_shift();
+  int right = least(tile_end(0) << log, headers->width) << sample_shift();
+  ROLLED (int list = -1; list < headers->inter.list_count; list++) {
+    int top = (walk.y << log) + (list < 0 ? 0 : 8);
+    frame_warm_rows(list < 0 ? clip->frame : clip->lists[list][0].frame, top, least(top + (1 << log), headers->height),
+                    left, right);
+  }
+}
+
 static bool read_row(const uint8_t *end, bool *ends_slice) {
+  warm_row();
   for (int log = clip->headers.tree_log; walk.x < tile_end(0); walk.x++) {
     if (*ends_slice) return false;
     if (log == 4) read_block(4);

@@ -41,7 +41,7 @@ class ClipKernelsTest {
             libx264 -crf 27 -pix_fmt yuv420p10
             libx264 -qp 0
             libx265 -crf 22 -x265-params log-level=none:pools=2:max-cll=3000,400:transfer=smpte2084:colorprim=bt2020 -pix_fmt yuv420p10
-            libx265 -crf 22 -x265-params log-level=none:pools=2:atc-sei=18:colorprim=bt2020:sar=2:range=full -pix_fmt yuv420p10
+            libx265 -crf 22 -x265-params log-level=none:pools=2:atc-sei=18:colorprim=bt2020:range=full -vf setsar=12/11 -pix_fmt yuv420p10
             libx265 -crf 10 -x265-params log-level=none:pools=2
             libx265 -crf 26 -x265-params log-level=none:pools=2:rect=1:amp=1:tu-inter-depth=3:tskip=1
             libx265 -crf 38 -x265-params log-level=none:pools=2:deblock=4,4
