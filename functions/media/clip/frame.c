@@ -2,6 +2,7 @@
 
 #include <libavutil/pixdesc.h>
 
+#include "io/vectors.h"
 #include "picture/frame_light.h"
 
 enum { NO_COLOUR = 128 };
@@ -107,12 +108,9 @@ static picture resize_premultiplied(plane colours, plane alpha, int black, resiz
 }
 
 static void map_premultiplied(const tone_mapping *mapping, picture *self) {
-  const float STEP = 1.0f / UINT8_MAX;
   size_t count = (size_t)self->width * self->height;
   unpremultiply(self->pixels, count);
-  for (uint8_t *pixel = self->pixels; pixel < self->pixels + count * RGBA; pixel += RGBA) {
-    tone_map_pixel(mapping, pixel[0] * STEP, pixel[1] * STEP, pixel[2] * STEP, pixel);
-  }
+  tone_map_pixels(mapping, self->pixels, NULL, count, RGBA, 0, UINT8_MAX);
   premultiply(self->pixels, count);
 }
 
@@ -136,6 +134,14 @@ static picture convert_transparent(const AVFrame *frame, plane alpha, colour_sta
 
 static const double LEFT_FOR_THE_RESIZER = 1.5;
 
+// It may read and spoil a few more.
+static void add_pairs(uint32_t *sums, int count) {
+  ROLLED (int i = 0; i < count; i += 4) {
+    v128_t a = wasm_v128_load(sums + 2 * i), b = wasm_v128_load(sums + 2 * i + 4);
+    wasm_v128_store(sums + i, wasm_i32x4_shuffle(a, b, 0, 2, 4, 6) + wasm_i32x4_shuffle(a, b, 1, 3, 5, 7));
+  }
+}
+
 // Averages the samples under one row of blocks of `side` x `side` pixels, on the scale of an 8-bit sample.
 static void average_blocks(float *means, int count, plane plane, int block_row, int side, uint32_t *restrict sums) {
   int top = block_row * side >> plane.y_shift;
@@ -149,12 +155,17 @@ static void average_blocks(float *means, int count, plane plane, int block_row, 
       for (int x = 0; x < plane.width; x++) sums[x] += row[x];
     }
   }
-  for (int i = 0; i < count; i++) {
+  // Most blocks are as wide as a power of two, and loops over all of those become vector instructions.
+  int span = side >> plane.x_shift, even = span << plane.x_shift == side && (span & (span - 1)) == 0 && side <= 128 ? plane.width / span : 0;
+  for (int i = even; i < count; i++) {
     int left = i * side >> plane.x_shift, right = FFMIN(plane.width, AV_CEIL_RSHIFT((i + 1) * side, plane.x_shift));
     uint64_t sum = 0;
     for (int x = left; x < right; x++) sum += sums[x];
     means[i] = (float)(int64_t)sum / ((float)((right - left) * (bottom - top)) * (1 << (plane.depth - 8)));
   }
+  for (int left = span; left > 1 && even > 0; left /= 2) add_pairs(sums, even * left / 2);
+  float divisor = (float)(span * (bottom - top)) * (1 << (plane.depth - 8));
+  for (int i = 0; i < even; i++) means[i] = (float)(int32_t)sums[i] / divisor;
 }
 
 static picture convert_mapped(const AVFrame *frame, colour_standard standard, resizing plan, const tone_mapping *mapping) {
@@ -162,8 +173,9 @@ static picture convert_mapped(const AVFrame *frame, colour_standard standard, re
   int side = fmax(1, shrink / LEFT_FOR_THE_RESIZER);
   int width = (frame->width + side - 1) / side, height = (frame->height + side - 1) / side;
   resizer *resizer = resizer_new(plan_for_plane(plan, 1.0 / side, 1.0 / side), width, height, RGB);
-  float *means = allocate(width, RGB * sizeof(float)), *rows[RGB] = {means, means + width, means + 2 * width};
-  uint32_t *sums = allocate(frame->width, sizeof *sums);
+  int stride = FFALIGN(width, 4);
+  float *means = dw_alloc(RGB * sizeof(float) * stride), *rows[RGB] = {means, means + stride, means + 2 * stride};
+  uint32_t *sums = allocate(frame->width + 8, sizeof *sums);
   uint8_t *mapped = allocate(width, RGB);
   for (int y = 0; y < height; y++) {
     for (int c = 0; c < RGB; c++) {

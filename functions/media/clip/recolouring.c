@@ -34,20 +34,18 @@ void recolouring_free(recolouring *self) {
 void apply_matrix(float *rows[RGB], int count, colour_standard standard) {
   float black = standard.full_range ? 0 : 16, luma_scale = 1.0f / (standard.full_range ? 255 : 219);
   float chroma_scale = 2.0f / (standard.full_range ? 255 : 224), red = standard.red, blue = standard.blue;
-  for (int x = 0; x < count; x++) {
-    float luma = (rows[0][x] - black) * luma_scale;
+  typedef float floats __attribute__((vector_size(16), aligned(4)));
+  floats *first = (floats *)rows[0], *second = (floats *)rows[1], *third = (floats *)rows[2];
+  for (int i = 0; i < (count + 3) / 4; i++) {
+    floats luma = (first[i] - black) * luma_scale;
     if (red == 0) {
-      float b = (rows[1][x] - black) * luma_scale;
-      rows[0][x] = (rows[2][x] - black) * luma_scale;
-      rows[1][x] = luma;
-      rows[2][x] = b;
+      floats b = (second[i] - black) * luma_scale;
+      first[i] = (third[i] - black) * luma_scale, second[i] = luma, third[i] = b;
       continue;
     }
-    float b = luma + (rows[1][x] - NO_COLOUR) * chroma_scale * (1 - blue);
-    float r = luma + (rows[2][x] - NO_COLOUR) * chroma_scale * (1 - red);
-    rows[0][x] = r;
-    rows[1][x] = (luma - red * r - blue * b) / (1 - red - blue);
-    rows[2][x] = b;
+    floats b = luma + (second[i] - (float)NO_COLOUR) * chroma_scale * (1 - blue);
+    floats r = luma + (third[i] - (float)NO_COLOUR) * chroma_scale * (1 - red);
+    first[i] = r, second[i] = (luma - red * r - blue * b) / (1 - red - blue), third[i] = b;
   }
 }
 

@@ -18,5 +18,5 @@ bool recolouring_is_needed(const recolouring *self);
 // Changes row `y` of the planes of colour, and the two rows of Y that it belongs to. `colours` has that row's Cb and Cr in 10 bits.
 void recolour_row(recolouring *self, picture planes[RGB], int y, uint16_t *const colours[2]);
 
-// In place, from Y, Cb and Cr on the scale of 8 bits to red, green and blue from 0 to 1.
+// In place, from Y, Cb and Cr on the scale of 8 bits to red, green and blue from 0 to 1. Rows have room for a multiple of four.
 void apply_matrix(float *rows[RGB], int count, colour_standard standard);

@@ -291,17 +291,9 @@ static __attribute__((noinline)) void apply_curves(const colour_transform *self,
   }
 }
 
-// The levels are on the scale of 8 bits, and may have fractions.
-static inline void map_tones(const colour_transform *self, float red, float green, float blue, uint8_t *to) {
-  float black = self->black, step = 1 / self->levels;
-  tone_map_pixel(self->hdr, (red - black) * step, (green - black) * step, (blue - black) * step, to);
-}
-
 static void apply_tone_mapping(const colour_transform *self, picture *picture, size_t count) {
   if (picture->layout == GREY) picture_to_rgb(picture);
-  for (uint8_t *pixel = picture->pixels; count > 0; count--, pixel += picture->layout) {
-    map_tones(self, pixel[0], pixel[1], pixel[2], pixel);
-  }
+  tone_map_pixels(self->hdr, picture->pixels, NULL, count, picture->layout, self->black, self->levels);
 }
 
 bool colour_transform_needs_depth(const colour_transform *self) {
@@ -317,16 +309,12 @@ static inline int deep_light(const int32_t to_light[LEVELS], int sample) {
 }
 
 static void convert_deep(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count) {
-  const float LEVEL = 1.0f / DEEP_STEP;
   if (self->deep_tables != NULL) return cmsDoTransform(self->deep_tables, from, to, count);
+  if (self->hdr != NULL) return tone_map_pixels(self->hdr, to, from, count, RGBA, self->black, self->levels);
   for (; count > 0; count--, from += RGBA, to += RGBA) {
-    if (self->hdr != NULL) {
-      map_tones(self, from[0] * LEVEL, from[1] * LEVEL, from[2] * LEVEL, to);
-    } else {
-      int light[RGB];
-      for (int c = 0; c < RGB; c++) light[c] = deep_light(self->to_light[c], from[c]);
-      for (int c = 0; c < RGB; c++) to[c] = mix(self, self->matrix[c], light[0], light[1], light[2]);
-    }
+    int light[RGB];
+    for (int c = 0; c < RGB; c++) light[c] = deep_light(self->to_light[c], from[c]);
+    for (int c = 0; c < RGB; c++) to[c] = mix(self, self->matrix[c], light[0], light[1], light[2]);
   }
 }
 

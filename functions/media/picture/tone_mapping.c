@@ -5,6 +5,7 @@
 #include <math.h>
 
 #include "io/memory.h"
+#include "io/vectors.h"
 
 enum { RED, GREEN, BLUE, CHANNELS };
 enum { STEPS = 2047 };
@@ -91,26 +92,68 @@ tone_mapping *tone_mapping_new(int primaries, int transfer, peak_light stated) {
   return self;
 }
 
-static inline float larger(float a, float b) { return a > b ? a : b; }
-static inline int step_of(float fraction) { return (fraction < 1 ? larger(fraction, 0) : 1) * STEPS + 0.5f; }
+typedef float floats __attribute__((vector_size(16)));
+enum { LANES = 4, BATCH = 16 };
 
-__attribute__((always_inline)) void tone_map_pixel(const tone_mapping *self, float red, float green, float blue,
-                                                   uint8_t *pixel) {
-  float r = self->to_light[step_of(red)], g = self->to_light[step_of(green)], b = self->to_light[step_of(blue)];
-  float gain = self->is_hlg ? self->hlg_gain[step_of(sqrtf(0.2627f * r + 0.6780f * g + 0.0593f * b))] : 1;
+INLINE floats all(float value) { return (floats)wasm_f32x4_splat(value); }
+INLINE floats larger(floats a, floats b) { return (floats)wasm_f32x4_pmax((v128_t)b, (v128_t)a); }
+INLINE floats root(floats a) { return (floats)wasm_f32x4_sqrt((v128_t)a); }
 
-  float light[CHANNELS];
-  for (int c = 0; c < CHANNELS; c++) {
-    const float *weights = (*self->to_bt709)[c];
-    light[c] = larger(gain * (weights[RED] * r + weights[GREEN] * g + weights[BLUE] * b), 0);
-  }
-  float brightest = larger(larger(light[RED], light[GREEN]), light[BLUE]), excess = brightest - KNEE;
-  float scale = excess > 0 ? (KNEE + excess / (1 + self->compression * excess)) / brightest : 1;
-  for (int c = 0; c < CHANNELS; c++) pixel[c] = self->encode[step_of(sqrtf(light[c] * scale))];
+INLINE v128_t steps_of(floats fractions) {
+  floats within = larger((floats)wasm_f32x4_pmin((v128_t)all(1), (v128_t)fractions), all(0));
+  return wasm_i32x4_relaxed_trunc_f32x4((v128_t)(within * (float)STEPS + 0.5f));
 }
 
+INLINE floats look_up(const float *table, floats fractions) {
+  v128_t steps = steps_of(fractions);
+  return (floats){table[steps[0]], table[steps[1]], table[steps[2]], table[steps[3]]};
+}
+
+// Each stage is a loop of its own over a few pixels, since one pixel's look-ups all wait for each other.
 void tone_map_rows(const tone_mapping *self, float *const signals[CHANNELS], int count, uint8_t *pixels) {
-  for (int x = 0; x < count; x++, pixels += CHANNELS) {
-    tone_map_pixel(self, signals[RED][x], signals[GREEN][x], signals[BLUE][x], pixels);
+  ROLLED (int first = 0; first < count; first += BATCH * LANES) {
+    int length = least(count - first, BATCH * LANES), vectors = (length + LANES - 1) / LANES;
+    floats scene[CHANNELS][BATCH], gains[BATCH];
+    ROLLED (int c = 0; c < CHANNELS; c++) {
+      scene[c][vectors - 1] = all(0);
+      memcpy(scene[c], signals[c] + first, length * sizeof(float));
+      ROLLED (int i = 0; i < vectors; i++) scene[c][i] = look_up(self->to_light, scene[c][i]);
+    }
+    ROLLED (int i = 0; i < vectors; i++) {
+      floats luminance = 0.2627f * scene[RED][i] + 0.6780f * scene[GREEN][i] + 0.0593f * scene[BLUE][i];
+      gains[i] = self->is_hlg ? look_up(self->hlg_gain, root(luminance)) : all(1);
+    }
+    v128_t steps[CHANNELS][BATCH];
+    ROLLED (int i = 0; i < vectors; i++) {
+      floats light[CHANNELS];
+      UNROLLED (int c = 0; c < CHANNELS; c++) {
+        const float *weights = (*self->to_bt709)[c];
+        floats mixed = weights[RED] * scene[RED][i] + weights[GREEN] * scene[GREEN][i] + weights[BLUE] * scene[BLUE][i];
+        light[c] = larger(gains[i] * mixed, all(0));
+      }
+      floats brightest = larger(larger(light[RED], light[GREEN]), light[BLUE]), excess = brightest - KNEE;
+      floats squeezed = (KNEE + excess / (1 + self->compression * excess)) / brightest;
+      floats scale = (floats)wasm_v128_bitselect((v128_t)squeezed, (v128_t)all(1), excess > 0);
+      UNROLLED (int c = 0; c < CHANNELS; c++) steps[c][i] = steps_of(root(light[c] * scale));
+    }
+    ROLLED (int x = 0; x < length; x++, pixels += CHANNELS) {
+      UNROLLED (int c = 0; c < CHANNELS; c++) pixels[c] = self->encode[((const int32_t *)steps[c])[x]];
+    }
+  }
+}
+
+void tone_map_pixels(const tone_mapping *self, uint8_t *pixels, const uint16_t *deep, size_t count, int samples, float black, float levels) {
+  const float DEEP_LEVEL = 1.0f / 257, step = 1 / levels;
+  float signals[CHANNELS][BATCH * LANES];
+  uint8_t mapped[BATCH * LANES][CHANNELS];
+  for (size_t first = 0; first < count; first += BATCH * LANES) {
+    size_t length = count - first < BATCH * LANES ? count - first : BATCH * LANES;
+    ROLLED (int c = 0; c < CHANNELS; c++) {
+      for (size_t i = 0, at = first * samples + c; i < length; i++, at += samples) {
+        signals[c][i] = ((deep != NULL ? deep[at] * DEEP_LEVEL : pixels[at]) - black) * step;
+      }
+    }
+    tone_map_rows(self, (float *[]){signals[RED], signals[GREEN], signals[BLUE]}, length, mapped[0]);
+    for (size_t i = 0; i < length; i++) memcpy(pixels + (first + i) * samples, mapped[i], CHANNELS);
   }
 }
