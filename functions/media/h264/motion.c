@@ -131,9 +131,9 @@ static bool fill_direct(void) {
   int indices[2], still = ((const uint8_t *)h264.lists[1][0]->motion)[h264.y * h264.columns + h264.x];
   UNROLLED (int list = 0; list < 2; list++) {
     around[list] = neighbours_of(list, 0, 0, 4);
-    indices[list] = (int8_t)least(
-        (uint8_t)index_in(around[list].left[NOTES]),
-        least((uint8_t)index_in(around[list].upper[NOTES]), (uint8_t)index_in(around[list].corner[NOTES])));
+    int lowest = least((uint8_t)index_in(around[list].left[NOTES]), (uint8_t)index_in(around[list].upper[NOTES]));
+    lowest = least(lowest, (uint8_t)index_in(around[list].corner[NOTES]));
+    indices[list] = lowest == UINT8_MAX ? -1 : lowest;
   }
   bool has_none = (indices[0] & indices[1]) < 0, is_uniform = true;
   UNROLLED (int list = 0; list < 2; list++) {
