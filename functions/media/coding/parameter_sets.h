@@ -14,7 +14,14 @@ typedef struct {
   int count;
 } parameter_sets;
 
+// A copy that was cut from between start codes may have zeros after it.
+static inline coded_bytes without_padding(coded_bytes unit) {
+  while (unit.length > 0 && unit.at[unit.length - 1] == 0) unit.length--;
+  return unit;
+}
+
 static inline bool is_known_set(const parameter_sets *self, coded_bytes unit) {
+  unit = without_padding(unit);
   for (int i = 0; i < self->count; i++) {
     if (self->units[i].length == unit.length && memcmp(self->units[i].at, unit.at, unit.length) == 0) return true;
   }
@@ -23,7 +30,7 @@ static inline bool is_known_set(const parameter_sets *self, coded_bytes unit) {
 
 static inline bool add_set(parameter_sets *self, coded_bytes unit, bool is_of_sequence) {
   if (is_of_sequence != (self->count == 0) || self->count > MAX_PICTURE_SETS) return false;
-  self->units[self->count++] = unit;
+  self->units[self->count++] = without_padding(unit);
   return true;
 }
 
