@@ -21,7 +21,7 @@ INLINE void inverse_transform(int16_t *block, int n, int depth) {
                                          wasm_v128_load64_zero(top + PAIRED_ROWS[i][1] * n));
       }
     }
-    transform_pairs(work.between, n, strip, rows, FIRST_SHIFT);
+    ROLLED (int x = 0; x < n / 4; x += 2) transform_pairs(work.between + strip % 8, n, x, rows, FIRST_SHIFT);
   }
   ROLLED (int strip = 0; strip < n / 4; strip++, block += 4 * n) {
     pass(work.between, work.residuals, n, strip, columns, SECOND_SHIFT + 8 - depth);
