@@ -3,6 +3,9 @@
 
 #include "coding/units.h"
 
+// The JVM engine leaves a function interpreted if it has more than about 4 KB of vector code.
+#define APART static __attribute__((noinline))
+
 // Rows are always this many bytes apart, so the native engine checks a whole block's accesses at once. Narrower frames
 // lie side by side. Each has rows of luma, and then rows in which the samples of Cb and Cr alternate.
 //

@@ -220,6 +220,14 @@ INLINE v128_t spread(uint32_t mask) {
   return wasm_i8x16_eq(wasm_i8x16_shuffle(both, both, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1) & bits, bits);
 }
 
+#define STRONG(name, is_vertical)                                              \
+  APART void name(uint8_t *luma, uint8_t *chroma, int qp, int chroma_qp) {     \
+    filter_edge(luma, qp, bytes_of(0), true, is_vertical, true),               \
+        filter_edge(chroma, chroma_qp, bytes_of(0), true, is_vertical, false); \
+  }
+STRONG(filter_left_strongly, true)
+STRONG(filter_top_strongly, false)
+
 INLINE void filter_edges(const macroblock *own, uint8_t *luma, uint8_t *chroma, bool is_vertical) {
   uint32_t weak = own->weak_edges[!is_vertical], coded = own->coded_edges[!is_vertical], edges = weak | coded;
   if (edges == 0) return;
@@ -231,8 +239,7 @@ INLINE void filter_edges(const macroblock *own, uint8_t *luma, uint8_t *chroma, 
       outer_chroma_qp = (own_chroma_qp + tables.chroma_qps[other_qp & 63] + 1) >> 1;
   v128_t strengths = (spread(weak) & bytes_of(1)) | (spread(coded) & bytes_of(2));
   if (weak & coded & 1) {
-    filter_edge(luma, outer_qp, strengths, true, is_vertical, true),
-        filter_edge(chroma, outer_chroma_qp, strengths, true, is_vertical, false);
+    (is_vertical ? filter_left_strongly : filter_top_strongly)(luma, chroma, outer_qp, outer_chroma_qp);
     edges--;
   }
   for (; edges != 0; edges &= edges - 1) {
@@ -247,10 +254,15 @@ INLINE void filter_edges(const macroblock *own, uint8_t *luma, uint8_t *chroma, 
   }
 }
 
+APART void filter_macroblock(const macroblock *own, uint8_t *luma, uint8_t *chroma) {
+  filter_edges(own, luma, chroma, true), filter_edges(own, luma, chroma, false);
+}
+
 void h264_deblock_row(int row) {
   uint8_t *luma = h264.frame->luma + 16 * row * FRAME_STRIDE, *chroma = h264.frame->chroma + 8 * row * FRAME_STRIDE;
   for (int x = 0; x < h264.columns; x++, luma += 16, chroma += 16) {
     const macroblock *own = &h264.macroblocks[row & 1][1 + (x & (MAX_COLUMNS - 1))];
-    filter_edges(own, luma, chroma, true), filter_edges(own, luma, chroma, false);
+    if ((own->weak_edges[0] | own->weak_edges[1] | own->coded_edges[0] | own->coded_edges[1]) != 0)
+      filter_macroblock(own, luma, chroma);
   }
 }

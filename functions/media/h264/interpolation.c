@@ -78,6 +78,14 @@ INLINE void predict_near_middle(uint8_t *to, const uint8_t *from, int height, in
 #undef MIDDLE
 }
 
+#define NEAR_MIDDLE(name, is_wide)                                                                \
+  APART void name(uint8_t *to, const uint8_t *from, int height, int x_fraction, int y_fraction) { \
+    __builtin_assume(height >= 4);                                                                \
+    predict_near_middle(to, from, height, x_fraction, y_fraction, is_wide);                       \
+  }
+NEAR_MIDDLE(narrow_near_middle, false)
+NEAR_MIDDLE(wide_near_middle, true)
+
 INLINE void predict_luma(uint8_t *to, const uint8_t *from, int height, int x_fraction, int y_fraction, bool is_wide) {
   const uint8_t *column = from + (x_fraction == 3), *row = from + (y_fraction == 3) * FRAME_STRIDE;
 #define AT(first) ((first) + y * FRAME_STRIDE)
@@ -99,7 +107,7 @@ INLINE void predict_luma(uint8_t *to, const uint8_t *from, int height, int x_fra
     case 15:
       EACH_ROW put_row(to, y, wasm_u8x16_avgr(half_across(AT(row), is_wide), half_down(AT(column), is_wide)), is_wide);
       break;
-    default: predict_near_middle(to, from, height, x_fraction, y_fraction, is_wide);
+    default: (is_wide ? wide_near_middle : narrow_near_middle)(to, from, height, x_fraction, y_fraction);
   }
 #undef AT
 }
@@ -141,11 +149,11 @@ INLINE void predict(uint8_t *luma, uint8_t *chroma, const coded_frame *reference
   predict_luma(luma, from_luma, height, across & 3, down & 3, is_wide);
 }
 
-#define PREDICTOR(name, is_wide)                                                                           \
-  static __attribute__((noinline)) void name(uint8_t *luma, uint8_t *chroma, const coded_frame *reference, \
-                                             uint32_t vector, int x, int y, int height) {                  \
-    __builtin_assume(height >= 4);                                                                         \
-    predict(luma, chroma, reference, vector, x, y, height, is_wide);                                       \
+#define PREDICTOR(name, is_wide)                                                                               \
+  APART void name(uint8_t *luma, uint8_t *chroma, const coded_frame *reference, uint32_t vector, int x, int y, \
+                  int height) {                                                                                \
+    __builtin_assume(height >= 4);                                                                             \
+    predict(luma, chroma, reference, vector, x, y, height, is_wide);                                           \
   }
 PREDICTOR(predict_narrow, false)
 PREDICTOR(predict_wide, true)

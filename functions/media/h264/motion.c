@@ -75,7 +75,7 @@ INLINE void read_vector(int list, int x, int y, int width, int height, int index
   fill_motion(list, x, y, width, height, vector, notes);
 }
 
-static __attribute__((noinline)) int read_index(int list, const part *part) {
+APART int read_index(int list, const part *part) {
   macroblock *own = own_macroblock();
   int quarter = 4 * list + part->y + part->x / 2, index = 0;
   int left = part->x > 0 ? own->far_quarters >> (quarter - 1) : own[-1].far_quarters >> (quarter + 1);
@@ -173,7 +173,7 @@ static void read_quarter_type(part *quarter) {
             x += width)
 
 // All indices come first, and then all vectors, each list by list.
-static __attribute__((noinline)) void read_parts(part *parts, int count) {
+APART void read_parts(part *parts, int count) {
   int lists = h264.headers.slice.list_count;
   ROLLED (int list = 0; list < lists; list++) {
     ROLLED (part *each = parts; each < parts + count; each++)

@@ -113,7 +113,7 @@ INLINE void read_levels(cabac *coder, uint8_t count, int first_context, const st
 }
 
 // The scan and the block count from the start of `tables`. Returns whether it has any coefficients.
-static __attribute__((noinline)) bool read_small(int kind, int neighbours, unsigned scan, unsigned block) {
+APART bool read_small(int kind, int neighbours, unsigned scan, unsigned block) {
   static const uint8_t LEVELS[8] = {0, 10, 20, 30, 39};
   enum { LEVEL_CONTEXTS = 227 };
   cabac coder = *in;
@@ -130,7 +130,7 @@ INLINE bool read_block(int kind, uint32_t left, uint32_t upper, const step *scan
   return read_small(kind, (left & 1) + 2 * (upper & 1), scan - (const step *)&tables, block - (int16_t *)&tables);
 }
 
-static __attribute__((noinline)) void add_large(uint8_t *to) {
+APART void add_large(uint8_t *to) {
   enum { LEVEL_CONTEXTS = 426 };
   cabac coder = *in;
   read_levels(&coder, read_places(&coder, LARGE, LARGE_FLAG_CONTEXTS), LEVEL_CONTEXTS, tables.large_scans[h264.qp & 63],

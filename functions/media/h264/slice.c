@@ -20,7 +20,7 @@ static int read_intra_type(int first, int later, bool is_intra_slice) {
   return type;
 }
 
-static int read_b_type(int neighbours) {
+APART int read_b_type(int neighbours) {
   if (!bin(B_TYPE_CONTEXTS + neighbours)) return 0;
   if (!bin(B_TYPE_CONTEXTS + 3)) return 1 + bin(B_TYPE_CONTEXTS + 5);
   int bins = 0;
@@ -66,7 +66,7 @@ INLINE void read_qp(bool had_changed) {
 }
 
 // `modes` gets one for each 4 x 4 pixels, row by row, with the neighbours' around them in rows of 8.
-static void read_block_modes(macroblock *own, uint32_t lefts, uint32_t uppers, uint8_t modes[]) {
+APART void read_block_modes(macroblock *own, uint32_t lefts, uint32_t uppers, uint8_t modes[]) {
   cabac coder = *in;
   memcpy(modes - 8, &uppers, sizeof uppers);
   UNROLLED (int y = 0; y < 4; y++) modes[8 * y - 1] = lefts >> 8 * y;
@@ -85,7 +85,7 @@ static void read_block_modes(macroblock *own, uint32_t lefts, uint32_t uppers, u
   memcpy(&own->lower_modes, modes + 24, sizeof own->lower_modes);
 }
 
-static void read_raw(macroblock *own) {
+APART void read_raw(macroblock *own) {
   const uint8_t *from = cabac_position(in);
   for (int y = 0; y < 16; y++, from += 16) wasm_v128_store(h264.luma + y * FRAME_STRIDE, wasm_v128_load(from));
   for (int y = 0; y < 8; y++, from += 8) {
@@ -105,7 +105,7 @@ INLINE void note_pattern(macroblock *own, int pattern) {
   own->uncoded_quarters = ~pattern & 15, own->chroma_pattern = pattern >> 4;
 }
 
-static void read_intra(int type, bool had_qp_changed) {
+APART void read_intra(int type, bool had_qp_changed) {
   macroblock *own = own_macroblock();
   const macroblock *left = own - 1, *upper = upper_macroblock();
   ROLLED (int list = 0; list < h264.headers.slice.list_count; list++) fill_motion(list, 0, 0, 4, 4, 0, 0);
@@ -163,7 +163,7 @@ INLINE void mark_edges(macroblock *own, const macroblock *left, const macroblock
   own->left_qp = left->qp, own->upper_qp = upper->qp;
 }
 
-static bool read_row(const uint8_t *end, bool *ends_slice) {
+APART bool read_row(const uint8_t *end, bool *ends_slice) {
   int lists = h264.headers.slice.list_count;
   // Blocks mostly take the first frame of a list, and reach a little below themselves.
   ROLLED (int list = -1; list < lists; list++) {

@@ -155,15 +155,18 @@ INLINE bool add_if_flat(uint8_t *to, int log, int plane, uint64_t groups, int de
   return true;
 }
 
-#define ADD_AT_DEPTH(depth)                                                        \
-  void hevc_add_4x4_at_##depth(uint8_t *to, int plane, hevc_transform_kind kind) { \
-    add_4x4_to_frame(to, plane, kind, depth);                                      \
-  }                                                                                \
-  void hevc_add_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {     \
-    if (add_if_flat(to, log, plane, groups, depth)) return;                        \
-    if (log == 3) return add_to_frame(to, 8, (extent){1, 1}, plane, depth);        \
-    if (log == 4) return add_to_frame(to, 16, extent_of(groups), plane, depth);    \
-    add_to_frame(to, 32, extent_of(groups), plane, depth);                         \
+#define ADD_AT_DEPTH(depth)                                                                                    \
+  APART void add_larger_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {                         \
+    if (log == 4) return add_to_frame(to, 16, extent_of(groups), plane, depth);                                \
+    add_to_frame(to, 32, extent_of(groups), plane, depth);                                                     \
+  }                                                                                                            \
+  APART void add_8x8_at_##depth(uint8_t *to, int plane) { add_to_frame(to, 8, (extent){1, 1}, plane, depth); } \
+  void hevc_add_4x4_at_##depth(uint8_t *to, int plane, hevc_transform_kind kind) {                             \
+    add_4x4_to_frame(to, plane, kind, depth);                                                                  \
+  }                                                                                                            \
+  void hevc_add_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {                                 \
+    if (add_if_flat(to, log, plane, groups, depth)) return;                                                    \
+    log == 3 ? add_8x8_at_##depth(to, plane) : add_larger_at_##depth(to, plane, log, groups);                  \
   }
 ADD_AT_DEPTH(8)
 ADD_AT_DEPTH(10)

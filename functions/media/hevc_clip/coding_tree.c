@@ -51,7 +51,7 @@ INLINE void add_residual(uint8_t *block, int plane, int log, int mode) {
 INLINE void predict(uint8_t *block, int x, int y, int log, int neighbours, int mode, bool is_chroma) {
   int left_count = least((neighbours % 4 + 1) / 2 << log, clip->rows_left - y) >> is_chroma;
   int upper_count = least((neighbours / 4 + 1) / 2 << log, clip->columns_left - x) >> is_chroma;
-  hevc_predict_intra(block, log - is_chroma, mode, left_count, upper_count, is_chroma);
+  (is_chroma ? hevc_predict_chroma : hevc_predict_luma)(block, log - is_chroma, mode, left_count, upper_count);
 }
 
 INLINE void decode_luma(int x, int y, int log, int depth, int neighbours, int mode, int coded_chroma) {
@@ -93,7 +93,7 @@ static void transform_tree(int x, int y, int log, int depth, int neighbours, int
     add_residual(block, coded_chroma & -coded_chroma, log - 1, unit.chroma_mode);
 }
 
-static __attribute__((noinline)) void read_intra_modes(int x, int y, int log, int depth) {
+APART void read_intra_modes(int x, int y, int log, int depth) {
   unit.splits_at_once = log == clip->headers.min_coding_log && !cabac_bin(in, PARTITION_CONTEXTS);
   unit.max_depth = clip->headers.max_transform_depth + unit.splits_at_once;
   int parts = unit.splits_at_once ? 4 : 1, side = 1 << (log - unit.splits_at_once), are_probable = 0, used = 0;

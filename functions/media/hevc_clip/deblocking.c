@@ -48,16 +48,25 @@ INLINE void deblock_edge(uint32_t marks, int x, int y, bool is_vertical, int dep
   }
 }
 
-INLINE void deblock_row(int row, int depth) {
+#define EDGES(depth)                                                                                    \
+  APART void vertical_##depth(uint32_t marks, int x, int y) { deblock_edge(marks, x, y, true, depth); } \
+  APART void horizontal_##depth(uint32_t marks, int x, int y) { deblock_edge(marks, x, y, false, depth); }
+EDGES(8)
+EDGES(10)
+
+void hevc_deblock_row(int row) {
   int log = clip->headers.tree_log, top = row << log, width = clip->headers.width,
       bottom = least(top + (1 << log), clip->headers.height);
   const uint32_t *vertical = clip->vertical_edges + row * clip->vertical_stride, *horizontal = clip->horizontal_edges;
   // The horizontal edges of a block follow while its pixels are at hand, once the vertical edge at its right is done.
   ROLLED (int left = 0; left < width; left += 1 << log, horizontal += clip->horizontal_stride) {
-    ROLLED (int x = left + 8; x <= least(left + (1 << log), width - 8); x += 8)
-      deblock_edge(vertical[x >> 3], x, top, true, depth);
-    ROLLED (int y = most(top, 8); y < bottom; y += 8) deblock_edge(horizontal[y >> 3], left, y, false, depth);
+    ROLLED (int x = left + 8; x <= least(left + (1 << log), width - 8); x += 8) {
+      uint32_t marks = vertical[x >> 3];
+      if (marks != 0) sample_shift() ? vertical_10(marks, x, top) : vertical_8(marks, x, top);
+    }
+    ROLLED (int y = most(top, 8); y < bottom; y += 8) {
+      uint32_t marks = horizontal[y >> 3];
+      if (marks != 0) sample_shift() ? horizontal_10(marks, left, y) : horizontal_8(marks, left, y);
+    }
   }
 }
-
-void hevc_deblock_row(int row) { sample_shift() ? deblock_row(row, 10) : deblock_row(row, 8); }

@@ -44,8 +44,7 @@ INLINE lent_motion *lent_at(const coded_frame *frame, int x, int y) {
 }
 
 // From the block beyond the lower right corner in another frame, or else from that in the middle.
-static __attribute__((noinline)) found_vector borrowed_vector(int x, int y, int width, int height, int list,
-                                                              int index) {
+APART found_vector borrowed_vector(int x, int y, int width, int height, int list, int index) {
   const hevc_inter_header *inter = &clip->headers.inter;
   if (!inter->borrows_motion) return (found_vector){0};
   const coded_frame *lender = entry(inter->lender_list, inter->lender)->frame;
@@ -73,8 +72,7 @@ INLINE motion outside_region(int x, int y, int own_x, int own_y, bool is_exclude
 }
 
 // What follows the neighbours' motions: a borrowed one, then pairs of those so far, and then none.
-static __attribute__((noinline)) motion later_candidate(motion list[], int count, int wanted, int x, int y, int width,
-                                                        int height) {
+APART motion later_candidate(motion list[], int count, int wanted, int x, int y, int width, int height) {
   static const uint8_t PAIRS[12][2] = {{0, 1}, {1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1},
                                        {0, 3}, {3, 0}, {1, 3}, {3, 1}, {2, 3}, {3, 2}};
   const hevc_inter_header *inter = &clip->headers.inter;
@@ -181,7 +179,7 @@ INLINE int read_index(int highest, int first_context, int contexts) {
   return index;
 }
 
-static __attribute__((noinline)) motion read_own_motion(const hevc_part *part) {
+APART motion read_own_motion(const hevc_part *part) {
   const hevc_inter_header *inter = &clip->headers.inter;
   bool has_two = inter->list_count == 2;
   bool uses_both = has_two && part->width + part->height > 12 && cabac_bin(in, DIRECTION_CONTEXTS + part->depth);

@@ -169,11 +169,15 @@ INLINE void predict_plane(const coded_frame *reference, uint32_t vector, int x, 
               vector >> 16 & ((1 << bits) - 1), stage, taps, depth);
 }
 
-#define PREDICTOR(name, stage, depth)                                                                                \
-  static __attribute__((noinline)) void name(const coded_frame *reference, uint32_t vector, int x, int y, int width, \
-                                             int height) {                                                           \
-    predict_plane(reference, vector, x, y, width, height, stage, LUMA_TAPS, depth);                                  \
-    predict_plane(reference, vector, x, y, width, height, stage, CHROMA_TAPS, depth);                                \
+#define PREDICTOR(name, stage, depth)                                                                            \
+  APART void name##_luma(const coded_frame *reference, uint32_t vector, int x, int y, int width, int height) {   \
+    predict_plane(reference, vector, x, y, width, height, stage, LUMA_TAPS, depth);                              \
+  }                                                                                                              \
+  APART void name##_chroma(const coded_frame *reference, uint32_t vector, int x, int y, int width, int height) { \
+    predict_plane(reference, vector, x, y, width, height, stage, CHROMA_TAPS, depth);                            \
+  }                                                                                                              \
+  INLINE void name(const coded_frame *reference, uint32_t vector, int x, int y, int width, int height) {         \
+    name##_luma(reference, vector, x, y, width, height), name##_chroma(reference, vector, x, y, width, height);  \
   }
 PREDICTOR(only_8, ONLY, 8)
 PREDICTOR(first_8, FIRST, 8)

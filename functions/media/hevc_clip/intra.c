@@ -51,7 +51,7 @@ INLINE void gather(const uint8_t *block, int n, int left_count, int upper_count,
 }
 
 // If both edges of a block of 32 x 32 are nearly straight ramps, they are made so.
-static bool smooth_strongly(void) {
+APART bool smooth_strongly(void) {
   int corner = edge_of(0, LEFT_EDGE)[-1];
   for (int which = 0; which < 2; which++) {
     if (abs(corner + edge_of(0, which)[63] - 2 * edge_of(0, which)[31]) >= 1 << (clip->headers.depth - 5)) return false;
@@ -162,6 +162,15 @@ INLINE void put(uint8_t *block, int n, bool is_mirrored, int planes, int depth) 
   }
 }
 
+#define PUT(planes, depth)                                                     \
+  APART void put_##planes##_##depth(uint8_t *block, int n, bool is_mirrored) { \
+    put(block, n, is_mirrored, planes, depth);                                 \
+  }
+PUT(1, 8)
+PUT(1, 10)
+PUT(2, 8)
+PUT(2, 10)
+
 INLINE void predict(uint8_t *block, int log, int mode, int left_count, int upper_count, int planes) {
   int n = 1 << log;
   sample_shift() ? gather(block, n, left_count, upper_count, planes, 10)
@@ -175,10 +184,14 @@ INLINE void predict(uint8_t *block, int log, int mode, int left_count, int upper
     if (mode == DC_MODE) predict_mean(plane, log, blends_edges);
     if (mode > DC_MODE) predict_angular(plane, n, mode, blends_edges);
   }
-  sample_shift() ? put(block, n, is_mirrored, planes, 10) : put(block, n, is_mirrored, planes, 8);
+  if (planes == 1) sample_shift() ? put_1_10(block, n, is_mirrored) : put_1_8(block, n, is_mirrored);
+  if (planes == 2) sample_shift() ? put_2_10(block, n, is_mirrored) : put_2_8(block, n, is_mirrored);
 }
 
-void hevc_predict_intra(uint8_t *block, int log, int mode, int left_count, int upper_count, bool is_chroma) {
-  is_chroma ? predict(block, log, mode, left_count, upper_count, 2)
-            : predict(block, log, mode, left_count, upper_count, 1);
+void hevc_predict_luma(uint8_t *block, int log, int mode, int left_count, int upper_count) {
+  predict(block, log, mode, left_count, upper_count, 1);
+}
+
+void hevc_predict_chroma(uint8_t *block, int log, int mode, int left_count, int upper_count) {
+  predict(block, log, mode, left_count, upper_count, 2);
 }

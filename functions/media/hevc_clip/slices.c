@@ -56,7 +56,9 @@ INLINE void surround(int n, bool has_left, bool has_above, bool has_above_right)
     copy_cell(corner + i * CELLS_ACROSS - 1, corner + i * CELLS_ACROSS + n - 1, has_left);
     copy_cell(corner - CELLS_ACROSS + i, above + i, has_above);
   }
-  UNROLLED (int i = 0; i < n * n; i++) wasm_v128_store(corner + i / n * CELLS_ACROSS + i % n, wasm_i8x16_splat(0));
+  ROLLED (int y = 0; y < n; y++) {
+    UNROLLED (int i = 0; i < n; i++) wasm_v128_store(corner + y * CELLS_ACROSS + i, wasm_i8x16_splat(0));
+  }
   if (!has_above) memcpy(corner - 2 * CELLS_ACROSS, above, n * sizeof *above);
   for (int i = 0; !has_left && i < n; i++) corner[i * CELLS_ACROSS - 2] = walk.left_cells[walk.y * n + i];
 }
@@ -80,6 +82,10 @@ INLINE void read_block(int log) {
   UNROLLED (int i = 0; i < n; i++) walk.upper_cells[walk.x * n + i] = *cell_at(4 * i, 4 * n - 1);
   for (int i = 0; ends_row && i < n; i++) walk.left_cells[walk.y * n + i] = *cell_at(4 * n - 1, 4 * i);
 }
+
+APART void read_block_of_16(void) { read_block(4); }
+APART void read_block_of_32(void) { read_block(5); }
+APART void read_block_of_64(void) { read_block(6); }
 
 // Intra prediction needs the row above as it was before the filters.
 static void filter_rows_behind(int row) {
@@ -118,9 +124,9 @@ static bool read_row(const uint8_t *end, bool *ends_slice) {
   warm_row();
   for (int log = clip->headers.tree_log; walk.x < tile_end(0); walk.x++) {
     if (*ends_slice) return false;
-    if (log == 4) read_block(4);
-    if (log == 5) read_block(5);
-    if (log == 6) read_block(6);
+    if (log == 4) read_block_of_16();
+    if (log == 5) read_block_of_32();
+    if (log == 6) read_block_of_64();
     if (walk.x == 1) memcpy(walk.after_two_blocks, cabac_state.contexts, sizeof walk.after_two_blocks);
     *ends_slice = cabac_terminates(in);
     if (clip->is_damaged || cabac_position(in) > end) return false;

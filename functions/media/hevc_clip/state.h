@@ -113,7 +113,8 @@ bool hevc_read_inter_part(const hevc_part *part);
 void hevc_interpolate(int x, int y, int width, int height, uint64_t vectors, uint32_t sources);
 
 // The counts say how many samples are decoded, going down and right from the block's corner.
-void hevc_predict_intra(uint8_t *block, int log, int mode, int left_count, int upper_count, bool is_chroma);
+void hevc_predict_luma(uint8_t *block, int log, int mode, int left_count, int upper_count);
+void hevc_predict_chroma(uint8_t *block, int log, int mode, int left_count, int upper_count);
 
 // These take rows of coding tree blocks. A row may be deblocked once the next is decoded, and offset once the next is
 // deblocked.
