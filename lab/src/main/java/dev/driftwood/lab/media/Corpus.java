@@ -73,7 +73,9 @@ public record Corpus(Path folder, List<MediaObject> objects) {
 
     /** The corpus that an earlier call left under {@code shelf}, or else a new one, which is left there. */
     public static Corpus kept(CorpusSpec spec, Path shelf) {
-        String suffix = spec.profile() == MediaProfile.REFERENCE ? "" : "-" + spec.profile().name().toLowerCase(Locale.ROOT);
+        String suffix = spec.profile() == MediaProfile.REFERENCE
+                ? ""
+                : "-" + spec.profile().name().toLowerCase(Locale.ROOT);
         Path folder = shelf.resolve(
                 "%d-%d-%d-%s%s".formatted(spec.seed(), spec.objects(), spec.medianBytes(), spec.sigma(), suffix));
         Path index = folder.resolve("index.json");
@@ -153,12 +155,20 @@ public record Corpus(Path folder, List<MediaObject> objects) {
         boolean isReal = spec.profile() == MediaProfile.REAL;
         if (spec.profile() != MediaProfile.REFERENCE && rank % PHOTOS_FOR_A_HEIC == PHOTOS_FOR_A_HEIC - 1) {
             return new Order(name("photo", rank, "heic"), Kind.HEIC_PHOTO, file -> {
-                if (isReal) {Photos.writeRealHeic(file, seed);} else {Photos.writeHeic(file, seed);}
+                if (isReal) {
+                    Photos.writeRealHeic(file, seed);
+                } else {
+                    Photos.writeHeic(file, seed);
+                }
                 return Duration.ZERO;
             });
         }
         return new Order(name("photo", rank, "jpg"), Kind.PHOTO, file -> {
-            if (isReal) {Photos.writeReal(file, seed);} else {Photos.write(file, seed, bytes);}
+            if (isReal) {
+                Photos.writeReal(file, seed);
+            } else {
+                Photos.write(file, seed, bytes);
+            }
             return Duration.ZERO;
         });
     }

@@ -46,7 +46,14 @@ class ClipFramesTest {
                         2 * random.nextInt(40, 100),
                         random.nextInt(12),
                         random.nextInt(60),
-                        any(random, "null", "null", "noise=alls=12:allf=t", "eq=contrast=4", "fade=in:0:12", "noise=alls=100:allf=t"));
+                        any(
+                                random,
+                                "null",
+                                "null",
+                                "noise=alls=12:allf=t",
+                                "eq=contrast=4",
+                                "fade=in:0:12",
+                                "noise=alls=100:allf=t"));
     }
 
     private static String x264(Random random) {
@@ -74,7 +81,8 @@ class ClipFramesTest {
         return X265
                 + String.join(
                         ":",
-                        any(random, "qp=", "crf=", "aq-strength=3:qg-size=%d:crf=".formatted(block / 2)) + random.nextInt(1, 46),
+                        any(random, "qp=", "crf=", "aq-strength=3:qg-size=%d:crf=".formatted(block / 2))
+                                + random.nextInt(1, 46),
                         "ctu=" + block,
                         "max-tu-size=" + Math.min(Math.min(block, 32), 4 << random.nextInt(6)),
                         "min-cu-size=" + any(random, "8", "8", "16"),
@@ -89,10 +97,25 @@ class ClipFramesTest {
                         "crqpoffs=" + random.nextInt(-6, 7),
                         any(random, "rect=0", "rect=1", "rect=1:amp=1"),
                         // x265 can hang if it has sample offsets without deblocking.
-                        any(random, "no-deblock=1:sao=0", "deblock=0,0", "deblock=6,6:sao=0", "deblock=-2,3", "deblock=6,-6"),
+                        any(
+                                random,
+                                "no-deblock=1:sao=0",
+                                "deblock=0,0",
+                                "deblock=6,6:sao=0",
+                                "deblock=-2,3",
+                                "deblock=6,-6"),
                         // In blocks of 16, FFmpeg gets a few offsets of chroma wrong. libde265 agrees with us there.
                         "b-adapt=0:weightp=0:b-intra=1" + (block == 16 ? ":sao=0" : ""))
-                + List.of("open-gop", "b-pyramid", "temporal-layers", "temporal-mvp", "signhide", "wpp", "tskip", "strong-intra-smoothing", "repeat-headers")
+                + List.of(
+                                "open-gop",
+                                "b-pyramid",
+                                "temporal-layers",
+                                "temporal-mvp",
+                                "signhide",
+                                "wpp",
+                                "tskip",
+                                "strong-intra-smoothing",
+                                "repeat-headers")
                         .stream()
                         .map(option -> ":" + option + "=" + random.nextInt(2))
                         .reduce("", String::concat)

@@ -119,7 +119,8 @@ class WorkloadTest {
     @EnumSource(names = {"PHONES", "REAL"})
     void theMixesOfPhonesHaveTheirSharesAndAllTheirKindsOfJobSucceed(MediaProfile profile, @TempDir Path folder) {
         Corpus phones = Corpus.generate(new CorpusSpec(7, 20, 512 << 10, 0.7, profile), folder);
-        Map<Job, Double> shares = new Mix(phones, profile == MediaProfile.REAL ? MixSpec.REAL : MixSpec.PHONES).shares();
+        Map<Job, Double> shares =
+                new Mix(phones, profile == MediaProfile.REAL ? MixSpec.REAL : MixSpec.PHONES).shares();
         Function<Job, String> kind = job -> job.function() + job.source().replaceAll(".*\\.", " ");
         Map<String, List<Job>> byKind = shares.keySet().stream().collect(groupingBy(kind));
         ToDoubleFunction<String> shareOf = prefix -> shares.keySet().stream()

@@ -70,10 +70,13 @@ public final class CodecJobs {
             rows.add(new Row("real-heic-" + side, thumbnail("real.heic", side, "jpg"), 0, 0, heicShare));
         }
         for (RealClip clip : RealClip.values()) {
-            long ranks = IntStream.range(0, RealClip.CYCLE).filter(rank -> RealClip.ofRank(rank) == clip).count();
+            long ranks = IntStream.range(0, RealClip.CYCLE)
+                    .filter(rank -> RealClip.ofRank(rank) == clip)
+                    .count();
             double share = (double) mix.previews() * ranks / RealClip.CYCLE / TIMES_MS.size();
             String file = CodecSources.fileOf(clip);
-            TIMES_MS.forEach(at -> rows.add(new Row(file.replaceAll("\\..*", "-" + at), preview(file, at), 0, 0, share)));
+            TIMES_MS.forEach(
+                    at -> rows.add(new Row(file.replaceAll("\\..*", "-" + at), preview(file, at), 0, 0, share)));
         }
         rows.add(new Row("real-sheet-1-heic", sheet("real-", 1), 0, 0, mix.contactSheets() * 2 / 3.0));
         rows.add(new Row("real-sheet-2-heic", sheet("real-", 2), 0, 0, mix.contactSheets() / 3.0));
@@ -109,6 +112,10 @@ public final class CodecJobs {
     }
 
     private static Job sheet(String prefix, int heics) {
-        return new Job("contact_sheet", CodecSources.name(prefix + "sheet-" + heics + ".json"), "jpg", Map.of("max_side", 160));
+        return new Job(
+                "contact_sheet",
+                CodecSources.name(prefix + "sheet-" + heics + ".json"),
+                "jpg",
+                Map.of("max_side", 160));
     }
 }

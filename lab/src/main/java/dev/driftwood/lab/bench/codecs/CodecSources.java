@@ -68,7 +68,12 @@ public record CodecSources(Path folder, long seed) {
             case "real.heic" -> Photos.writeRealHeic(to, seed);
             case "real-sheet-1.json" -> writeSheet(to, "real", 1);
             case "real-sheet-2.json" -> writeSheet(to, "real", 2);
-            default -> Stream.of(RealClip.values()).filter(clip -> fileOf(clip).equals(kind)).findFirst().orElseThrow().write(to, seed, BYTES);
+            default ->
+                Stream.of(RealClip.values())
+                        .filter(clip -> fileOf(clip).equals(kind))
+                        .findFirst()
+                        .orElseThrow()
+                        .write(to, seed, BYTES);
         }
     }
 

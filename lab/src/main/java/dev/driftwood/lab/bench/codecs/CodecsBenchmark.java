@@ -149,7 +149,9 @@ public final class CodecsBenchmark {
 
     /** Tone mapping is a matter of taste, so no other program's picture of it can judge ours. */
     private static boolean isHdr(Path clip) {
-        String curves = ExternalCommand.of("ffprobe", "-v", "error", "-show_entries", "stream=color_transfer", "" + clip).run();
+        String curves = ExternalCommand.of(
+                        "ffprobe", "-v", "error", "-show_entries", "stream=color_transfer", "" + clip)
+                .run();
         return curves.contains("arib-std-b67") || curves.contains("smpte2084");
     }
 
