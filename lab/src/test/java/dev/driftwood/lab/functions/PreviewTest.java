@@ -210,6 +210,9 @@ class PreviewTest {
                 "-f lavfi -i testsrc2=640x360:r=25,noise=alls=40:allf=t -t 6 -g 25 -preset ultrafast -qp 22 large.mp4");
         var ran = large.runLikeNative("preview", "'source': 'b/large.mp4', 'max_side': 240, 'at_ms': 3000", "out.jpg");
         assertThat(ran.bytesRead()).isLessThan(large.file("large.mp4").toFile().length() / 10);
+        // This takes two frames of its 150, and a look at the next.
+        ran = large.runLikeNative("preview", "'source': 'b/large.mp4', 'max_side': 240, 'at_ms': 3050", "out.jpg");
+        assertThat(ran.bytesRead()).isLessThan(large.file("large.mp4").toFile().length() / 10);
     }
 
     @Test
