@@ -64,6 +64,7 @@ drop_rare_depths:
 # build would send every H.264 macroblock down the path for rare ones. No edge inside a HEVC block of one motion is
 # deblocked, which FFmpeg would find out for every four pixels. The rest is explained in vector/loops.h.
 go_faster:
+	sed -i 's/\blrintf(/(long)__builtin_rintf(/' libswresample/audioconvert.c
 	sed -i -E 's/const int16_t \*(filter[xy]?)\b/const int16_t *restrict \1/g' libavcodec/vp9dsp_template.c
 	sed -i 's/if (a&(~0xFF)) return (~a)>>31;/a = a < 0 ? 0 : a; if (a > 255) return 255;/' libavutil/common.h
 	sed -i -E 's/^static (void refill|int av_unused get_cabac(_bypass)?\()/static av_always_inline \1/' libavcodec/cabac_functions.h

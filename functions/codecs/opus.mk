@@ -2,6 +2,13 @@ PACKAGE := opus
 include opus_sources.mk celt_sources.mk silk_sources.mk
 SOURCES := $(OPUS_SOURCES) $(OPUS_SOURCES_FLOAT) $(CELT_SOURCES) $(SILK_SOURCES) $(SILK_SOURCES_FLOAT)
 HEADERS := $(wildcard include/*.h)
+KERNELS := $(dir $(firstword $(MAKEFILE_LIST)))sound
 FLAGS := -Iinclude -Icelt -Isilk -Isilk/float -DOPUS_BUILD -DVAR_ARRAYS -DHAVE_LRINTF -DFLOAT_APPROX \
-  -include $(dir $(firstword $(MAKEFILE_LIST)))sound/opus_search.h
+  -include $(KERNELS)/opus_search.h -include $(KERNELS)/opus_filters.h
 include plain.mk
+
+# Opus has no way to override these, so their calls are renamed.
+$(SOURCES:.c=.o): | uses_vectors
+uses_vectors:
+	sed -i -E '/^ /{s/\bhaar1\(/sum_and_differ(/; s/\bcelt_fir5\(/filter_by_five(/; s/\bl1_metric\(/biased_sum_of_sizes(/}' \
+	  celt/bands.c celt/celt_encoder.c celt/pitch.c && touch $@

@@ -1,7 +1,12 @@
-// The inner loop of the resampler and of Opus's search for the pitch, where a native build has SSE.
+// The inner loop of the encoders of sound, where a native build has SSE.
 #pragma once
 
 typedef float four_floats __attribute__((vector_size(16), aligned(4), may_alias));
+
+static inline __attribute__((always_inline)) float sum_of_lanes(four_floats sums) {
+  sums += __builtin_shufflevector(sums, sums, 2, 3, 2, 3);
+  return sums[0] + sums[1];
+}
 
 // One sum would make each addition wait for the last.
 static inline __attribute__((always_inline)) float inner_product_by_eights(const float *a, const float *b, unsigned eights) {
@@ -10,9 +15,7 @@ static inline __attribute__((always_inline)) float inner_product_by_eights(const
     low += *(const four_floats *)a * *(const four_floats *)b;
     high += *(const four_floats *)(a + 4) * *(const four_floats *)(b + 4);
   }
-  four_floats sums = low + high;
-  sums += __builtin_shufflevector(sums, sums, 2, 3, 2, 3);
-  return sums[0] + sums[1];
+  return sum_of_lanes(low + high);
 }
 
 static inline float inner_product(const float *a, const float *b, int length) {
@@ -20,7 +23,3 @@ static inline float inner_product(const float *a, const float *b, int length) {
   for (int i = length / 8 * 8; i < length; i++) sum += a[i] * b[i];
   return sum;
 }
-
-// The lengths of the resampler's filters are multiples of 8.
-#define OVERRIDE_INNER_PRODUCT_SINGLE
-#define inner_product_single(a, b, length) inner_product_by_eights(a, b, (unsigned)(length) / 8)
