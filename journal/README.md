@@ -77,6 +77,8 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [2081](2081-text-gets-no-intermediate.md) | Text gets no intermediate | |
 | [3501](3501-what-real-photos-cost.md) | What real photos cost | |
 | [3602](3602-sound-apertures-and-posters.md) | The rate of sound, clean apertures and dark posters | |
+| [3740](3740-a-mix-of-real-shaped-files.md) | A mix of real-shaped files | |
+| [3741](3741-our-own-decoders-for-phones-clips.md) | Our own decoders for phones' clips | |
 
 ## Invocations, placement and overload
 

@@ -54,7 +54,7 @@ public final class Photos {
 
     /** The same with the coding tools that phones use, at 0.3 to 1.5 bits a pixel. */
     public static void writeRealHeic(Path file, long seed) {
-        writeHeic(file, seed, REAL_TILES + new SplittableRandom(seed).nextInt(16, 23));
+        writeHeic(file, seed, REAL_TILES + new SplittableRandom(seed).nextInt(15, 24));
     }
 
     /** Writes a JPEG of 12 megapixels, at 1.3 to 3.3 bits a pixel. */

@@ -12,10 +12,10 @@ import java.time.Duration;
 public enum RealClip {
     H264(1080, 30, 22, Encoding.H264, "-b:v 22M -maxrate 22M -bufsize 5M"),
     H264_4K(2160, 30, 48, Encoding.H264, "-b:v 48M -maxrate 48M -bufsize 12M"),
-    HLG(1080, 30, 8.5, Encoding.HLG_PYRAMID, "-crf 23.3"),
-    HLG_60(1080, 60, 12.5, Encoding.HLG_PYRAMID, "-crf 19.8"),
-    HLG_4K(2160, 30, 36, Encoding.HLG_PYRAMID, "-crf 22"),
-    HLG_WITHOUT_B_FRAMES(1080, 30, 20, Encoding.HLG_CHAIN, "-crf 19");
+    HLG(1080, 30, 8.5, Encoding.HLG_PYRAMID, "-crf 19"),
+    HLG_60(1080, 60, 12.5, Encoding.HLG_PYRAMID, "-crf 16.3"),
+    HLG_4K(2160, 30, 36, Encoding.HLG_PYRAMID, "-crf 19"),
+    HLG_WITHOUT_B_FRAMES(1080, 30, 20, Encoding.HLG_CHAIN, "-crf 19.6");
 
     /** {@link #ofRank} repeats after so many. */
     public static final int CYCLE = 20;
@@ -54,7 +54,7 @@ public enum RealClip {
         this.rateControl = rateControl;
     }
 
-    /** Half are H.264 and a tenth are 4K, by count and, within two percent, by the mix's calls. */
+    /** About half are H.264 and a tenth are 4K, both by count and by the mix's calls. */
     public static RealClip ofRank(int rank) {
         return switch (rank % 10) {
             case 1, 8 -> HLG;
