@@ -20,11 +20,6 @@ public final class Photos {
     private static final int TILE_SIDE = 512;
     private static final int TILES_ACROSS = Math.ceilDiv(HEIC_WIDTH, TILE_SIDE);
     private static final int TILES_DOWN = Math.ceilDiv(HEIC_HEIGHT, TILE_SIDE);
-    private static final String HEVC_TILES = """
-            -v error -y -f ppm_pipe -i - -filter_threads 1 -vf format=yuvj420p,untile=%dx%d -colorspace smpte170m
-            -c:v libx265 -preset superfast -x265-params log-level=error:frame-threads=1:keyint=1:info=0:%s
-            -vsync passthrough -bitexact -movflags +faststart -f mp4
-            """;
 
     /** Wavefronts, which need a pool of threads, scaling lists, and a QP that changes from block to block. */
     private static final String REAL_TILES = "pools=1:scaling-list=default:aq-mode=1:qg-size=16:sao=1:signhide=0:crf=";
@@ -64,7 +59,12 @@ public final class Photos {
     }
 
     private static void writeHeic(Path file, long seed, String coding) {
-        new Encoder("ffmpeg", HEVC_TILES.formatted(TILES_ACROSS, TILES_DOWN, coding))
+        String options = """
+                -v error -y -f ppm_pipe -i - -filter_threads 1 -vf format=yuvj420p,untile=%dx%d -colorspace smpte170m
+                -c:v libx265 -preset superfast -x265-params log-level=error:frame-threads=1:keyint=1:info=0:%s
+                -vsync passthrough -bitexact -movflags +faststart -f mp4
+                """.formatted(TILES_ACROSS, TILES_DOWN, coding);
+        new Encoder("ffmpeg", options)
                 .encode(exposure(seed, TILES_ACROSS * TILE_SIDE, TILES_DOWN * TILE_SIDE)::writeTo, file);
         TiledHeic heic = TiledHeic.ofFrames(Folders.readBytes(file), TILE_SIDE)
                 .inDisplayP3()
