@@ -77,9 +77,4 @@ static verdict check_clip(const char *path, int mutations) {
   return worst;
 }
 
-int main(int count, char **arguments) {
-  av_log_set_level(AV_LOG_QUIET);
-  bool differs = false;
-  for (int i = 2; i < count; i++) differs |= check_clip(arguments[i], atoi(arguments[1])) == DIFFERENT;
-  return differs;
-}
+int main(int count, char **arguments) { return check_each(count, arguments, check_clip); }

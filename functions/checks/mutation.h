@@ -1,6 +1,7 @@
 // What the checks of our decoders share.
 #pragma once
 
+#include <libavutil/log.h>
 #include <stdio.h>
 #include <stdlib.h>
 
@@ -33,4 +34,12 @@ static coded_bytes copy_of(const uint8_t *bytes, size_t length, bool is_mutated)
     }
   }
   return (coded_bytes){copy, length};
+}
+
+// The first argument is how many mutations each clip gets.
+static int check_each(int count, char **arguments, verdict check_clip(const char *, int)) {
+  av_log_set_level(AV_LOG_QUIET);
+  bool differs = false;
+  for (int i = 2; i < count; i++) differs |= check_clip(arguments[i], atoi(arguments[1])) == DIFFERENT;
+  return differs;
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -213,6 +214,24 @@ class PreviewTest {
         // This takes two frames of its 150, and a look at the next.
         ran = large.runLikeNative("preview", "'source': 'b/large.mp4', 'max_side': 240, 'at_ms': 3050", "out.jpg");
         assertThat(ran.bytesRead()).isLessThan(large.file("large.mp4").toFile().length() / 10);
+    }
+
+    /** The third frame to be decoded is marked as a reference, but only the two B-frames beside it use it. */
+    @Test
+    void decodesNoFrameThatTheWantedOneDoesNotDependOn() {
+        bench.ffmpeg(SCROLLING + ",noise=alls=30:allf=t -frames:v 9 -crf 18 " + X265 + ":bframes=3:b-adapt=0:scenecut=0:ref=1 pyramid.mp4");
+        preview("pyramid.mp4", "'max_side': 480, 'at_ms': 320");
+        byte[] expected = bench.read("out.jpg");
+        byte[] clip = bench.read("pyramid.mp4");
+        int fourth = Integer.parseInt(bench.ffprobe("pyramid.mp4", "packet=pos").lines().toList().get(3));
+        Arrays.fill(clip, fourth - 200, fourth - 100, (byte) 0x55);
+        bench.write("pyramid.mp4", clip);
+
+        preview("pyramid.mp4", "'max_side': 480, 'at_ms': 320");
+
+        assertThat(bench.read("out.jpg")).isEqualTo(expected);
+        bench.run("preview", "'source': 'b/pyramid.mp4', 'output': 'b/out', 'max_side': 480, 'at_ms': 40")
+                .assertFailedWithoutWriting("bad_media", "b/pyramid.mp4");
     }
 
     @Test
