@@ -317,15 +317,15 @@ static bool times_go_back(const excerpt *excerpt) {
   return false;
 }
 
-// No frame is shown before it is decoded, and an MP4's index says when that is. Some call that the time of showing too, which
-// only their B-frames give away.
-static bool are_all_due_read(const timeline *self, const excerpt *read, int64_t last) {
-  bool has_index = container_is(self->file, "mov") && !self->file->has_fragments && self->retiming == NULL;
-  if (!has_index || read->packets[read->packet_count - 1]->dts <= last) return false;
-  for (int i = 0; i < read->packet_count; i++) {
-    if (read_frame_header(self->file->track->codecpar, read->packets[i]).is_bidirectional) return times_go_back(read);
+// If an MP4's index says that a frame is shown as it is decoded, none that follows overtakes it. Some say so of every frame,
+// which only their B-frames give away.
+static bool ends_in_place(const timeline *self, const excerpt *read) {
+  const AVPacket *latest = read->packets[read->packet_count - 1];
+  bool is_in_place = container_is(self->file, "mov") && !self->file->has_fragments && self->retiming == NULL && latest->pts == latest->dts;
+  for (int i = 0; is_in_place && i < read->packet_count; i++) {
+    is_in_place = !read_frame_header(self->file->track->codecpar, read->packets[i]).is_bidirectional;
   }
-  return true;
+  return is_in_place;
 }
 
 // Reads, from where the demuxer is, every frame that appears up to `last`, but keeps none from before the last keyframe
@@ -357,7 +357,7 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
     if (!is_visible(packet)) continue;
     bool is_in_place = most_later == 0 || packet->pts == self->start || read_frame_header(self->file->track->codecpar, packet).is_idr;
     if (packet->pts == first && first == last && (is_in_place || self->retiming != NULL || times_go_back(excerpt))) return true;
-    if (packet->pts > last && (++later > most_later || are_all_due_read(self, excerpt, last))) return true;
+    if (packet->pts > last && (++later > most_later || ends_in_place(self, excerpt))) return true;
   }
   return later > 0;
 }
