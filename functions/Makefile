@@ -128,7 +128,7 @@ $(WASM)/libmedia.a: $(MEDIA:%=$(WASM)/%)
 LARGE_STACK := -Wl,-z,stack-size=1048576
 
 # These link the C library first and entry/page_start.c last, so that few pages change before they move.
-is_picture = $(filter thumbnail,$(call family,$*))
+is_large = $(filter ffmpeg,$(call family_codecs,$*))
 
 # Only a function that is named main may end without returning a value.
 $(WASM)/shipped/%.o: shipped/%.c $(RULES) | $$(call prefixes,$$(CODECS_$$*))
@@ -139,11 +139,11 @@ $(BUILD)/functions/%.wasm: entry/main.c $$(addprefix $(WASM)/shipped/,$$(addsuff
     | $$(call prefixes,$$(call family_codecs,$$*))
 	mkdir -p $(@D)
 	echo "  wasm    $*" >&2
-	sdk/cc $(CFLAGS) '-DMEMBERS=$(patsubst %,EACH(%),$(call family,$*))' -DCHOSEN=$* $(if $(is_picture),-lc) \
+	sdk/cc $(CFLAGS) '-DMEMBERS=$(patsubst %,EACH(%),$(call family,$*))' -DCHOSEN=$* $(if $(is_large),-lc) \
 	  $^ $(patsubst %,-L%/lib,$|) \
 	  $(foreach member,$(call family,$*),$(call libraries,$(member))) -Wl,-soname=$(firstword $(call family,$*)) \
 	  $(if $(filter dav1d,$(call family_codecs,$*)),$(LARGE_STACK)) \
-	  $(if $(is_picture),entry/page_start.c) -o $@
+	  $(if $(is_large),entry/page_start.c) -o $@
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # The picture library of the SDK is one archive, which holds its codecs too.
