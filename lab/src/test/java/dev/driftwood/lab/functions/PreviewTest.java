@@ -219,11 +219,13 @@ class PreviewTest {
     /** The third frame to be decoded is marked as a reference, but only the two B-frames beside it use it. */
     @Test
     void decodesNoFrameThatTheWantedOneDoesNotDependOn() {
-        bench.ffmpeg(SCROLLING + ",noise=alls=30:allf=t -frames:v 9 -crf 18 " + X265 + ":bframes=3:b-adapt=0:scenecut=0:ref=1 pyramid.mp4");
+        bench.ffmpeg(SCROLLING + ",noise=alls=30:allf=t -frames:v 9 -crf 18 " + X265
+                + ":bframes=3:b-adapt=0:scenecut=0:ref=1 pyramid.mp4");
         preview("pyramid.mp4", "'max_side': 480, 'at_ms': 320");
         byte[] expected = bench.read("out.jpg");
         byte[] clip = bench.read("pyramid.mp4");
-        int fourth = Integer.parseInt(bench.ffprobe("pyramid.mp4", "packet=pos").lines().toList().get(3));
+        int fourth = Integer.parseInt(
+                bench.ffprobe("pyramid.mp4", "packet=pos").lines().toList().get(3));
         Arrays.fill(clip, fourth - 200, fourth - 100, (byte) 0x55);
         bench.write("pyramid.mp4", clip);
 
