@@ -101,8 +101,8 @@ INLINE void pair_all(v128_t (*from)[2], int eights) {
 // pass of 32 is two functions, since the JVM engine does not compile one that is very long.
 #define HALF_PASS(n, eights, half)                                                                                  \
   static __attribute__((noinline)) void pass_##n##_##eights##_##half(v128_t(*from)[2], v128_t(*to)[2], int shift) { \
-    if (half == 0) pair_all(from, eights);                                                                          \
-    UNROLLED (int x = 4 * half; x < 4 * half + 4; x += 2) transform_pairs(to, n, x, eights, shift);                 \
+    if ((half) == 0) pair_all(from, eights);                                                                        \
+    UNROLLED (int x = 4 * (half); x < 4 * (half) + 4; x += 2) transform_pairs(to, n, x, eights, shift);             \
   }
 #define PASS_OF_32(eights) HALF_PASS(32, eights, 0) HALF_PASS(32, eights, 1)
 HALF_PASS(16, 1, 0)
