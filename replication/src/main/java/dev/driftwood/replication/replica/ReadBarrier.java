@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Makes a read at any replica linearizable: Raft's read index, with no leader's lease. Ratis has its own, but it
@@ -72,8 +73,11 @@ final class ReadBarrier {
 
     /** The exchange that all of a node's barriers share. */
     static TermExchange newExchange(ReplicaHost host) {
-        return new TermExchange((peer, groups) -> host.transport()
-                .callAsync(peer, TermExchange.RPC, request(host, groups), Deadline.after(ROUND_TIMEOUT)));
+        return new TermExchange((peer, groups) -> host.transport().isLate(peer)
+                        && !host.transport().isUnresponsive(peer)
+                ? CompletableFuture.failedFuture(new CallFailed.NotSent(peer.name() + " has just fallen silent"))
+                : host.transport()
+                        .callAsync(peer, TermExchange.RPC, request(host, groups), Deadline.after(ROUND_TIMEOUT)));
     }
 
     /** Waits until the state holds every write that was saved before this call. Returns false if it cannot be sure. */

@@ -273,7 +273,7 @@ public final class GroupRouter {
                 && host.liveness().healthOf(host.self()).mayAnswerLookUps();
     }
 
-    /** The replica here, the leader, which need not catch up first, the others, the slow, and at worst suspects. */
+    /** The replica here, the leader, which need not catch up first, the others, the slow, and only for want of any other the silent. */
     private List<NodeId> readers(GroupId group, QueryTarget by) {
         var others = new ArrayList<>(search(group).voters());
         Collections.shuffle(others, ThreadLocalRandom.current());
@@ -295,7 +295,8 @@ public final class GroupRouter {
                 .filter(node -> !host.liveness().healthOf(node).mayAnswerLookUps())
                 .forEach(readers::addLast);
         List<NodeId> trusted = readers.stream()
-                .filter(node -> !host.liveness().isSuspect(node))
+                .filter(node ->
+                        !host.liveness().isSuspect(node) && !host.transport().isLate(node))
                 .toList();
         return trusted.isEmpty() ? List.copyOf(readers) : trusted;
     }
