@@ -22,5 +22,8 @@ public final class AcceptanceTimes {
     /** Any other does so, or asks to be refused if it is still held back. */
     public static final Duration ASK_AT = RIVALS_ASK_AT.minus(STEP);
 
+    /** An attempt may ask this much later, and still be heard before it passes for silent. */
+    static final Duration LONGEST_EXCUSE = SILENT_AT.minus(STEP).minus(ASK_AT);
+
     private AcceptanceTimes() {}
 }

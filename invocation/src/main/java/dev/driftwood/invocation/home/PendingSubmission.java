@@ -146,7 +146,8 @@ public final class PendingSubmission {
             throws HomeUnreachable {
         Deadline silentAt = Deadline.after(overdueAt.clock(), AcceptanceTimes.SILENT_AT.minus(age.get()));
         // A slow count of its run is no sign that it is held back.
-        node.startEarly(request, age.get().minus(timeToCount), termsOfItsAttempt(mayAwaitCommit));
+        Duration excused = Collections.min(List.of(timeToCount, AcceptanceTimes.LONGEST_EXCUSE));
+        node.startEarly(request, age.get().minus(excused), termsOfItsAttempt(mayAwaitCommit));
         if (overdueAt.awaitDone(verdict)) {
             return;
         }

@@ -11,14 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The way to the notes of early runs. A shard's holders are three nodes in a row, and are asked in any order. */
+/** The way to the notes of early runs. A shard's holders are nodes in a row, and are asked in any order. */
 record SimulatedHolders(Simulation world) implements EarlyRunCounter.Holders {
-    private static final int HOLDERS = 3;
-
     @Override
     public List<EarlyRunCounter.Holder> of(KeyHash home) {
         ShardId shard = world.network.believedShardOf(home);
-        int count = Math.min(HOLDERS, world.nodes.length);
+        int count = Math.min(world.holdersOfNotes, world.nodes.length);
         int first = world.random.nextInt(count);
         return IntStream.range(0, count)
                 .<EarlyRunCounter.Holder>mapToObj(

@@ -56,6 +56,9 @@ abstract class Simulation {
     /** A gateway does so only for an id that a client can send again. Nothing but the bound on a deadly function may rely on it. */
     boolean countsEarlyRuns;
 
+    /** Of each shard. With one, the note of every early run is logged. */
+    int holdersOfNotes = 3;
+
     private long sweptAt;
     private List<KeyRows> stagedAtLastSweep = List.of();
 

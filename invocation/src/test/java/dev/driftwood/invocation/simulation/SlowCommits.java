@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Waiting clients send four calls a second, and the shards' commits turn slow under them. Nothing fails. */
@@ -107,10 +108,14 @@ final class SlowCommits extends Simulation {
     }
 
     static Tally tally(int seeds, Load load, boolean countsEarlyRuns) {
+        return tally(seeds, load, simulation -> simulation.countsEarlyRuns = countsEarlyRuns);
+    }
+
+    static Tally tally(int seeds, Load load, Consumer<Simulation> setUp) {
         List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
         Seeds.forEach(Seeds.FIRST, seeds, seed -> {
             var simulation = new SlowCommits(seed, load);
-            simulation.countsEarlyRuns = countsEarlyRuns;
+            setUp.accept(simulation);
             tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
         });
         return tallies.stream().reduce(Tally::plus).orElseThrow();

@@ -74,6 +74,19 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
+    void aCallWhoseEarlyRunIsSlowlyLoggedIsStillRefusedForItsQueue() {
+        Tally tally = SlowCommits.tally(3 * SEEDS, new Load(1, 1, Duration.ofSeconds(2)), simulation -> {
+            simulation.countsEarlyRuns = true;
+            simulation.holdersOfNotes = 1;
+        });
+
+        assertThat(tally.failed()).as("failed calls").isZero();
+        assertThat(tally.succeeded())
+                .as("a sixth come before the commits turn slow")
+                .isGreaterThan(tally.sent() / 5);
+    }
+
+    @Test
     void orTheirClientsSendThemTwiceAtOnce() {
         assertThatTheKeysServeAndNoneFails(new Load(2, 3, Duration.ofMillis(200)).sentTwice());
     }
@@ -102,7 +115,7 @@ class SlowCommitsSimulationTest {
         run(load).forEach(tally -> assertThat(tally.late()).as("late outcomes").isZero());
     }
 
-    /** Counting an early run takes a slow command too, so the calls are tallied without that and with it. */
+    /** The calls are tallied without the count of early runs and with it. */
     private static List<Tally> run(Load load) {
         List<Tally> tallies = List.of(SlowCommits.tally(SEEDS, load, false), SlowCommits.tally(SEEDS, load, true));
         System.out.println(load + ": " + tallies);
