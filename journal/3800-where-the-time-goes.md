@@ -15,6 +15,7 @@ the copies and again within each. Its caches had 60 MiB, and files are read dire
 The machines were virtual, shared their hosts, and differ by up to a factor of two. Their network was a tunnel that took some of their cores, with a round trip of 2 ms. **Each step ran once.**
 
 - **The limit.** Before its node starts, each machine runs every job of the album with the native codecs, on all cores at once. The limit is the sum of its cores over the mix's mean CPU time. It counts no reading, sending or saving.
+  What is on time for a heavy job follows from the same timing on its client.
 - **A call's phases** come from `log.phases`, which is new. The alternatives were histograms, which cannot say what the *slowest* calls waited for, and times in the reply, which would have to be stored with every outcome.
   Shipping overlaps the receiver's start by a receipt's trip, and a hedge runs beside the first attempt, so the parts can add up to more than the whole.
 - **A machine's time** is the kernel's count for each thread, every 5 s. Sending is the transport's threads, and the tunnel among the other programs.
@@ -97,18 +98,21 @@ At 1,114 a second a machine held 7.5 calls that computed, 4.6 that waited for a 
 
 These were other machines each time, so only the shares of their own limits compare, and those only roughly: a busy host costs the tail more than it costs the limit.
 
-| | [30149166](capacity/n-24/table.md) | [50059542](capacity/o-24/table.md), with the admission window |
-|---|---|---|
-| The limit, for each core | 9.5 | 11.3 |
-| Taken by the hosts, at about half of it | 2.9% | 0.1% |
-| **Goodput for each core, and its share of the limit** | **5.8, 61%** | **7.9, 70%** |
-| The next step | 75%: 87% on time | None until the overload |
-| Its median and 99th percentile, ms | 349, 813 | 298, 616 |
-| CPU for each call there: guests, the node's other threads, other programs, ms | 116, 27, 14 | 91, 19, 10 |
-| On time for each core at 120% to 125% of the limit | 5.1 | 7.3 |
-| The median then, ms | 720 | 421 |
-| The typical commit at 45% of the limit, and at goodput, ms | 47, 88 | 32, 77 |
-| The slowest 1% that ran twice, at goodput | 13% | 69% |
-| On time while one node is killed | 99.91%, at 36% of the limit | All but 2 of 64,000, at 49% |
+| | [30149166](capacity/n-24/table.md) | [50059542](capacity/o-24/table.md), with the admission window | [60cc5faa](capacity/q-24/table.md), with cheaper entries and acceptance |
+|---|---|---|---|
+| The limit, for each core | 9.5 | 11.3 | 10.9 |
+| Taken by the hosts, at about half of it | 2.9% | 0.1% | 9% |
+| **Goodput for each core, and its share of the limit** | **5.8, 61%** | **7.9, 70%** | **6.1, 56%** |
+| The next step | 75%: 87% on time | None until the overload | 61%: 90% on time |
+| Its median and 99th percentile, ms | 349, 813 | 298, 616 | 370, 837 |
+| CPU for each call there: guests, the node's other threads, other programs, ms | 116, 27, 14 | 91, 19, 10 | 107, 24, 11 |
+| On time for each core at 120% to 125% of the limit | 5.1 | 7.3 | 5.5, at 140% |
+| The median then, ms | 720 | 421 | 435 |
+| The typical commit at 45% of the limit, and at goodput, ms | 47, 88 | 32, 77 | 62, 94 |
+| The slowest 1% that ran twice, at goodput | 13% | 69% | 23% |
+| On time while one node is killed | 99.91%, at 36% of the limit | All but 2 of 64,000, at 49% | 99.69%, which is the step of its goodput |
+
+**These three runs do not show that either change gained anything.** The best had the quietest hosts. The third run does show the transport's threads at 3.5 ms a call, from 5.1 and 7.4, partly because senders now encrypt on their own.
+In it, two gateways of 24 made all the refusals just above capacity, and with cores to spare about 80% of the slowest calls ran twice.
 
 [240 machines](3801-where-the-time-goes-on-240-machines.md) answer the second question.

@@ -70,7 +70,7 @@ At 7,034 a second a machine held 4.0 calls that computed, 0.1 that waited for a 
 
 1. **Slower machines.** At 7,034 a second the hosts took over 30% from 21 machines. 12% of calls ran or arrived on one of those, and 2.7% of them were late, against 0.32% of the rest.
 2. **Waiting for those machines.** Placement did spare 105 and 106, which ran 40% to 46% as many attempts as the median machine, and later 16%. But they went on leading shards, where an entry took 160 to 660 ms, against 28 to 57 on the median machine.
-   A round trip to any machine is slower too, when its host has put it to sleep: the typical look-up took 20 ms and the commit 80, against 5 and 29 on 24 quiet machines. That is a guess at the cause, since size and noise came together.
+   The typical call waits for busy hosts too. At 35% of the limit its look-up took 20 ms and its commit 80, against 5 and 29 on 24 quiet machines, and 15 and 60 on 24 whose hosts took as much as these.
 3. **Slow gateways refuse what others could do.** During the crashes 10% of the cores were idle, and those two machines made 96% of the 6,214 refusals. A quick refusal also draws more calls from a balancer that picks the less busy node.
 4. **The admission windows do not act together.** At 11,053 a second the cores were full, but only 9 gateways refused, and queues grew to 27 calls a machine. Twenty seconds later they fell to 3, and successes dropped by a sixth.
    At 13,666, 36 gateways made every refusal, about 1,000 each, and the other 204 none.
@@ -103,6 +103,6 @@ The target of 8.3 a core is 79% of this limit, and leaves 120 ms for all three a
 ## What this does not show
 
 - 600 nodes, a limit on uplinks, more than 40 objects a node, or any rate for more than a minute.
-- How much of the tail is the size and how much the noise. The hosts took 13% here, and 0.1% to 4% from the clusters of 24. Dedicated machines may do far better, but any 600 will have a few slow ones.
+- How much of the tail is the size and how much the noise. A later cluster of 24, whose hosts took as much on average, reached 56% of its limit, but that was a later commit. Dedicated machines may do far better, but any 600 will have a few slow ones.
 - The first steps were also the warm-up, and the JIT still took 3% at 7,034 a second. Goodput lies between that step and the next.
 - A call's record does not name its shard's leader, so cause 2 rests on the leaders' own timers.
