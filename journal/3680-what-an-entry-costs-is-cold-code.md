@@ -30,8 +30,9 @@ The first four were profiled together, in one window of 6 s. The host was busier
 | A disk with over 8 GiB free is looked at every 150 ms | `statfs` on carriers, for a call | 4.0 | 1.4 |
 | Under TLS a sender encrypts and writes by itself | [3681](3681-a-sender-encrypts.md) | | |
 | The log's CRC uses the processor's instruction, but for a segment's first entry | A put of 100 KB | 0.31 ms | 0.03 ms for a thumbnail of 1,024 pixels |
-| Parity is made by words | The same | 0.31 ms | 0.22 ms for that thumbnail, so any gain is unproved |
+| Parity is made by words | A MiB, in a loop | 561, 598 µs | 190, 178 µs |
 | Names are checked without patterns or streams | A call | 0.07 ms | Not measured |
+| The cache of layouts has a flat key, and a look-up hashes its name less often | A thumbnail | 0.13 ms | Not measured |
 
 The first four together, with the one that was removed, beside 30149166 in three alternating turns of 8 s, without the JIT:
 
@@ -57,6 +58,7 @@ asks its leader, which was not timed. A new leader has as many entries to apply.
 | Testimony rides on an append | A leader may testify only after its own sync, which would then precede the append. And beyond 19 nodes its followers are not its witnesses |
 | Appends and testimonies are answered on the event loop | Both wait for a disk |
 | Less periodic work | It is 0.3 to 0.5 ms of a put here, but only about 1% of a core on each node |
+| Capturing only for a hop that moves | A hop that stays already scans nothing. All scans of pages took 0.14 ms of a thumbnail |
 | Moving at `open` | It saves one request of about 15, and needs the object's size before the look-up |
 
 ## What stands in the way

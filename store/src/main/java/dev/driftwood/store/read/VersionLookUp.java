@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.StagedRowResolver;
@@ -47,9 +48,13 @@ public final class VersionLookUp {
     record Pin(ObjectName name, long version) {}
 
     /** A small object takes a look-up for each inline extent, and all are kept. Later look-ups replace one another. */
-    private record Window(Pin pin, long index) {
+    private record Window(String bucket, String key, long version, long index) {
         static Window at(Pin pin, long offset) {
-            return new Window(pin, offset < MAX_INLINE_BYTES ? offset / MAX_INLINE_EXTENT_BYTES : 0);
+            return new Window(
+                    pin.name().bucket(),
+                    pin.name().key(),
+                    pin.version(),
+                    offset < MAX_INLINE_BYTES ? offset / MAX_INLINE_EXTENT_BYTES : 0);
         }
     }
 
@@ -68,7 +73,7 @@ public final class VersionLookUp {
         this.layouts = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
                 .weigher((Window window, ExtentLayout layout) -> ENTRY_OVERHEAD_BYTES
-                        + window.pin().name().key().length()
+                        + window.key().length()
                         + layout.located().getSerializedSize()
                         + METADATA_OVERHEAD_BYTES
                                 * layout.located().getVersion().getUserMetadataCount())
@@ -107,11 +112,12 @@ public final class VersionLookUp {
     private KeyState lookUp(ObjectName name, int callers, Deadline deadline) {
         Locate locate =
                 request(new Pin(name, 0), 0).toBuilder().setCallers(callers).build();
+        KeyHash key = name.hash();
         // A follower must first hear from its leader, which pays only when many look-ups share that.
         Located located = rows.locate(
-                () -> heat.isHot(name.hash()) && !shards.isHere(name.hash())
-                        ? relays.locate(name.hash(), locate, deadline)
-                        : shards.locate(name.hash(), locate, deadline),
+                () -> heat.isHot(key) && !shards.isHere(key)
+                        ? relays.locate(key, locate, deadline)
+                        : shards.locate(key, locate, deadline),
                 deadline);
         heat.noteReported(name.toString(), located.getLookUpsASecond());
         if (located.hasVersion()) {
