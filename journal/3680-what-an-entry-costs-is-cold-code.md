@@ -48,11 +48,14 @@ An earlier series ran both at once, when the new nodes were four minutes old. Th
 **The cost.** A read at a follower may first have to apply 32 entries. After eight puts to one key, the median GET took 1.9 to 2.9 ms against 1.4 to 1.5, though on nodes that had served few GETs. The follower now begins to apply before it
 asks its leader, which was not timed. A new leader has as many entries to apply. `SlowDisksTest` and the tests of elections pass, but neither slow disks nor failover were timed. A busy leader used to tell its follower of commits late, and that rule is gone.
 
+`OutOfRoomTest.aStateThatCannotBeFlushedIsMadeAgainFromItsLog` failed once, with six classes on four cores: the flush on the full disk succeeded. It then passed four times by itself. My guess is that the node had flushed by itself while the
+disk was filling, as it does when room is short. That is not proved.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| The spare follower always gets batches | The largest that is left, about a tenth of a put by the profile. Busy nodes do it already, so it would leave every write on two disks for 0.4 s to save CPU that is idle |
+| The spare follower always gets batches | The largest that is left, about a tenth of a put by the profile, and 7% in [1703](1703-only-the-majority-asks-its-witnesses.md). Busy nodes do it already, so it would leave every write on two disks for 0.4 s to save CPU that is idle |
 | Counters stay in memory while applying | Every write also asks for absent keys, so RocksDB's cold code would still run once |
 | The appender counts the majority itself | It needs Ratis's monitor, and a leader that steps down holds that while it waits for the appender |
 | Testimony rides on an append | A leader may testify only after its own sync, which would then precede the append. And beyond 19 nodes its followers are not its witnesses |
