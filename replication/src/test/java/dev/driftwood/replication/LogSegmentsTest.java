@@ -57,6 +57,8 @@ class LogSegmentsTest {
                 .allMatch(number -> cluster.node(number).witnesses().size() == 4));
         cluster.settle();
         first.append("saved");
+        // A majority can settle and save before the third replica has opened.
+        cluster.runUntil(() -> others.stream().allMatch(node -> node.replica().isPresent()));
     }
 
     @AfterEach
