@@ -25,8 +25,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 
 /**
- * Has a peer take each call that a returning node would refuse. So such a node runs as many calls as it ends in time, which
- * compiles its code, and no client pays for that. Thread-safe.
+ * Has a peer take each call that this node would refuse, unless the peers are full too. So a node that is cold or slow runs
+ * as many calls as it ends in time, and no client pays for that. Thread-safe.
  *
  * <p>Why this is safe: a refused send never runs, so the peer's is the only one, as if the client had gone there itself. The
  * client is told of a refusal only if the peer has refused too, or cannot have had the call.
@@ -39,7 +39,9 @@ public final class CallForwarder {
     private static final Duration LATEST_REFUSAL = Duration.ofMillis(500);
 
     /** A peer's refusal shows a full cluster, in which forwarding would only make refusals dearer. */
-    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(200);
+    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(10);
+
+    private static final Duration PAUSE_WHILE_RETURNING = Duration.ofMillis(200);
 
     private final Transport transport;
     private final MapCache maps;
@@ -83,7 +85,11 @@ public final class CallForwarder {
     }
 
     private boolean mayForward() {
-        return transport.isReturning() && pausedUntil.hasPassed();
+        return pausedUntil.hasPassed();
+    }
+
+    private void pause() {
+        pausedUntil = Deadline.after(clock, transport.isReturning() ? PAUSE_WHILE_RETURNING : PAUSE_AFTER_REFUSAL);
     }
 
     /** Whether peers have taken calls from this node within that time, and have room for more. */
@@ -97,9 +103,11 @@ public final class CallForwarder {
                 .map(Member::id)
                 .filter(peer -> !transport.watch(peer).isLate() && !transport.isSwamped(peer))
                 .toList();
-        return well.isEmpty()
-                ? Optional.empty()
-                : Optional.of(well.get(ThreadLocalRandom.current().nextInt(well.size())));
+        if (well.isEmpty()) {
+            pause();
+            return Optional.empty();
+        }
+        return Optional.of(well.get(ThreadLocalRandom.current().nextInt(well.size())));
     }
 
     /** Empty if no send of it can have been accepted there. */
@@ -113,6 +121,7 @@ public final class CallForwarder {
             Deadline deadline = Deadline.after(clock, wait.plus(AcceptanceTimes.TIME_TO_ACCEPT));
             return Optional.of(replyOf(transport.call(peer, FORWARD, pack(request, wait), deadline), request.id()));
         } catch (CallFailed e) {
+            pause();
             return e.mayHaveRun()
                     ? Optional.of(new InvocationReply.Unknown(String.valueOf(e.getMessage())))
                     : Optional.empty();
@@ -125,7 +134,7 @@ public final class CallForwarder {
         } else if (!reply.getRefusedAs().isEmpty()) {
             Reason reason = Reason.valueOf(reply.getRefusedAs());
             if (reason == Reason.OVERLOADED) {
-                pausedUntil = Deadline.after(clock, PAUSE_AFTER_REFUSAL);
+                pause();
             }
             return new InvocationReply.Refused(reason, reply.getMessage());
         }
