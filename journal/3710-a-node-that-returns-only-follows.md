@@ -22,7 +22,6 @@ The compilers got an eighth of the node's CPU meanwhile. Its clients were refuse
 | Health that flaps with the admission's window | A balancer probes too seldom, and clients without one never do |
 | A redirect | Clients that follow the documents take it for a failure |
 | Carrying the record back with the peer's reply | It can be a megabyte, and a reply that finds no room counts as a refusal. A look-up costs one more round trip, for a few seconds |
-| Passing calls on from any swamped node | In a flood that makes each refusal dearer just where it hurts |
 
 ## The figures
 
@@ -42,3 +41,11 @@ The parts were not measured one by one. Applying on one thread halved its cost, 
 
 The node leads nothing for longer. A node that never becomes ready, such as one with a damaged replica, is now sent no functions, though it still serves its own clients.
 Requests for objects and renditions are not passed on.
+
+## Slow machines
+
+On 240 machines with a tenth of their cores idle, 96% of all refusals came from two gateways whose hosts took 60% of their time. Their messages waited only 2 ms for a thread, so no `Condition` showed it.
+So every node now passes on what it would refuse, and pauses that for 10 s once a peer has refused too. With a pause of 1 s, at three times the capacity, the one node of five that did so refused as quickly as the others: a p99 of 110 ms against 93 to 131.
+**The gain is reckoned and not measured.** Stopping one of five nodes for two thirds of the time made its calls late, and hardly any were refused.
+
+Those two machines also kept their leads, at 170 to 660 ms an entry against 28 to 55. That is open. It needs the time of a commit in each node's report, and a way to tell a slow machine from a hot shard.

@@ -36,3 +36,9 @@ Among 23 nodes, 1% of ten seconds is 2.3 s of one node's calls. These were 3.2 a
 ## What it costs
 
 A leader that is stopped for over half a second loses its lead, where it had about one second. A group that relies on swamped or returning nodes keeps its longer timeout.
+
+## Afterwards
+
+- **A call whose attempt went to a node that turns late is hedged at once,** and as a retry. The hedge at 600 ms is background work, and so was not started near capacity. A send still has one hedge at most.
+  Two runs at 800 a second then had 239 and 65 late calls, so no gain is shown for small calls at this load. Placement's own memory of silent peers went with it.
+- **What was left were look-ups,** 33 of 36 slow phases in one trace. While the others refused for want of a leader, the late holder was asked as a last resort, for 1 s and then 2 s. It is now left out, as a suspect is.

@@ -236,6 +236,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3480](3480-one-table-of-peers.md) | One table of peers | |
 | [3710](3710-a-node-that-returns-only-follows.md) | A node that returns only follows | |
 | [3711](3711-a-silent-node-costs-half-a-second.md) | A silent node costs about half a second | |
+| [3713](3713-what-a-restart-costs.md) | What a restart costs, and why it still does | |
 | [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work | |
 | [3620](3620-calls-that-only-wait-filled-the-bound.md) | Calls that only waited filled the bound | |
 | [3621](3621-a-refusal-on-the-event-loop.md) | A refusal on the event loop | |
