@@ -48,8 +48,8 @@ An earlier series ran both at once, when the new nodes were four minutes old. Th
 **The cost.** A read at a follower may first have to apply 32 entries. After eight puts to one key, the median GET took 1.9 to 2.9 ms against 1.4 to 1.5, though on nodes that had served few GETs. The follower now begins to apply before it
 asks its leader, which was not timed. A new leader has as many entries to apply. `SlowDisksTest` and the tests of elections pass, but neither slow disks nor failover were timed. A busy leader used to tell its follower of commits late, and that rule is gone.
 
-`OutOfRoomTest.aStateThatCannotBeFlushedIsMadeAgainFromItsLog` failed once, with six classes on four cores: the flush on the full disk succeeded. It then passed four times by itself. My guess is that the node had flushed by itself while the
-disk was filling, as it does when room is short. That is not proved.
+`OutOfRoomTest.aStateThatCannotBeFlushedIsMadeAgainFromItsLog` failed once, with six classes on four cores: the flush on the full disk succeeded. It then passed four times by itself. The guess that the node had flushed by itself while the
+disk was filling was wrong, since a fill of 25 s passes. A pause of 32 s before the fill fails it: the timer has then flushed the state, and a flush of nothing needs no room. The test now puts that timer off, and passes with the pause.
 
 ## Not built
 

@@ -150,8 +150,12 @@ class OutOfRoomTest {
     @Test
     void aStateThatCannotBeFlushedIsMadeAgainFromItsLog() throws Exception {
         mountDisk(folder, "size=256m");
-        try (var cluster = clusterWithASavedWrite()) {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
             Replica replica = cluster.node(0).replica().orElseThrow();
+            // A flush of nothing needs no room.
+            Gates.putOffFlushes(replica);
+            saveAWrite(cluster);
             Path filler = fill(folder);
             assertThatThrownBy(() -> Gates.flush(replica)).isInstanceOf(OutOfSpaceException.class);
             Files.delete(filler);
@@ -473,10 +477,14 @@ class OutOfRoomTest {
     private TestCluster clusterWithASavedWrite() throws Exception {
         var cluster = new TestCluster(folder, 3);
         cluster.settle();
+        saveAWrite(cluster);
+        return cluster;
+    }
+
+    private static void saveAWrite(TestCluster cluster) throws Exception {
         cluster.node(0).append("saved");
         cluster.runUntil(() -> IntStream.range(0, 3)
                 .allMatch(number -> cluster.node(number).localItems().equals(List.of("saved"))));
-        return cluster;
     }
 
     private static void assertNothingIsLostByARestart(TestCluster cluster, String... items) throws Exception {

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
@@ -61,6 +62,15 @@ public final class Gates {
     /** Puts all of its state in a table's file. */
     public static void flush(Replica replica) throws NotApplied {
         ((LocalReplica) replica).state().flush();
+    }
+
+    /** Keeps it from flushing its state on a timer, until it is opened again. */
+    public static void putOffFlushes(Replica replica) throws ReflectiveOperationException {
+        for (String timer : List.of("due", "nextRound")) {
+            Field field = LogCompaction.class.getDeclaredField(timer);
+            field.setAccessible(true);
+            field.set(((LocalReplica) replica).compaction(), Deadline.after(Duration.ofDays(1)));
+        }
     }
 
     /** Puts an empty command in a leader's log, which then applies it as a follower would. It does not wait. */
