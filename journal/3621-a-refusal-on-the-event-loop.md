@@ -34,6 +34,20 @@ Beside 6,000 and 16,000 calls a second for one object, all of 300 ordinary ones 
 **What failed.** At 24,000 the first seconds had 372 and 76 on time. The judge was then kept by each connection, so every new connection's first request went the whole way, and slow replies made the client open more.
 It is now kept by the server, and the reply's body is ready-made. The figures above are from before both. The sender was 189 ms late in that run, too.
 
+With both, the same nodes ran once more while a test suite shared their cores, so that their capacity was between 1,800 and 2,200 small calls, and about 150 thumbnails. No call failed, and no reply was wrong.
+
+| Offered a second | On time | p99 of refusals | On time in the first second after it |
+|---|---|---|---|
+| 3,000 small calls | 1,954 | 65 ms | 98.8% |
+| 4,600 | 1,676 | 53 ms | 98.4% |
+| 16,000 | 1,400 | 65 ms | 93.2% |
+| 23,000, by a sender that was 0.7 s late | **726,** of 1,441 that succeeded | 690 ms | 38.5% |
+| 200 thumbnails | 162 | 10 ms | 100% |
+| 320 | 180 | 8 ms | 100% |
+| 1,600 | 168 | 7 ms | 88.5% |
+
+All were on time from the second second after each. Beside surges of 6,000 and 20,000, 100.0% and 99.8% of the ordinary calls were on time, and the surges got 2,282 and 1,670. Deploying `thumbnail` did not time out again.
+
 **A trap.** A full node has room for one call whenever one ends, and all that arrive before a thread has taken that place would pass the judge. So those that have passed count against it for 30 ms.
 
 **What stands in the way.** The kernel's 0.02 ms, so about 0.85 at ten times is the most for the smallest calls. For a thumbnail it is nothing.

@@ -29,8 +29,12 @@ Its cores were 60% to 100% busy in spans of 10 s that include the uploads, so th
 |---|---|---|
 | An async call is not refused for a disk that has stopped | 473 | 3,160 |
 | And a rare heap of 200 MiB holds back none of its function's small calls | 2,150 | 2,100 |
+| And a parked call gives its place in the bound back, in three runs on a crowded machine | 2,566, 2,707 and 2,690 | 2,900 to 3,150 |
 
 The gauge also counts attempts whose sends have been refused, until their reads return, so only the successes count.
+The limit is now the 500 reads for each core, which would be about 10,800 calls in the reference lab. That was not run. Memory peaked at 84% of its cap.
+
+**In the first of those three runs, 150 calls had no known ending after 29.5 s.** The machine was five times oversubscribed, and holders did not answer in time. The tally does not tell a pending call from a look-up that failed, and the two runs that would have had none. It was not traced.
 
 A forecast cannot tell a disk that has stopped from one that crawls, and calls that were accepted for the second would time out. A disk that ends reads late has not stopped, so for 10 s after such a read async calls are judged like others.
 
