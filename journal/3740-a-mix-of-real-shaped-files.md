@@ -28,6 +28,16 @@ which costs nothing to decode. Its rate depends a little on the seed.
 
 HEICs have wavefronts, the default scaling lists and a QP for each 16 pixels, at a quality that the seed draws. JPEGs have 12 megapixels.
 
+The first HEICs reached their bit rates with strong grain at a high QP. Above a QP of 30 a result of 2,048 pixels goes to FFmpeg, so they cost up to four times
+what they did at 320, which no real one does. They now have faint grain and a low QP.
+
+| Guest CPU in ms, as the least of three | Bits a pixel | 320 pixels | 2,048 |
+|---|---|---|---|
+| An iPhone 7's HEIC | 0.5 | 98 | 139 |
+| Three generated ones | 0.3, 0.7, 1.3 | 84, 151, 210 | 123, 196, 283 |
+| Two phones' JPEGs, in another run | | 26, 15 | 85, 77 |
+| Two generated ones | 2.9, 1.5 | 20, 13 | 77, 77 |
+
 ## What does not match
 
 - x265 marks its outer B-frames as unreferenced, and Apple's encoder does not. So these clips understate what following the lists gains (entry 3741).

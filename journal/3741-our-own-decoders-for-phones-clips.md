@@ -42,12 +42,45 @@ has cores, so a ratio is good to about 5%. The first two rows are the least of t
 | Straight code for each size of transform | | 1.04, 1.00, 1.06 to 1.12 |
 | Shorter functions, for the JVM engine | 0.99 | 0.96 to 1.00 |
 
+## The whole function
+
+`bench codecs --rounds 3 --peers --against` a37c69a0, on the same busy machine. Each figure is guest CPU in ms, as the mean over five times or sizes of the least of
+three alternating runs. Rows whose code had not changed came out between 0.87 and 1.10. This was one run of the command, and no cluster ran.
+
+| Job | Now | a37c69a0 | Ratio | The `ffmpeg` command over ours, and its worst row |
+|---|---|---|---|---|
+| H.264 of the mix of phones | 117 | 325 | 0.36 | 2.6, 1.8 |
+| Its HEVC | 120 | 330 | 0.36 | 3.4, 2.3 |
+| Real-shaped H.264 | 244 | 577 | 0.42 | **1.47, 1.35** |
+| The same in 4K | 623 | 1,674 | 0.37 | 1.6, 1.5 |
+| HLG, at 30 and at 60 frames a second | 220, 384 | 545, 878 | 0.40, 0.44 | 2.6, 2.2 and 2.3, 2.2 |
+| HLG in 4K, and without B-frames | 914, 369 | 2,296, 789 | 0.40, 0.47 | 2.5, 2.3 and 1.7, 1.7 |
+| **The mean call of the mix of phones** | 113 | 140 | **0.81,** for an aim of 0.8 | |
+| **That of the real mix** | 90 | 140 | **0.64,** for an aim of 0.6 | |
+
+The real mix's rows have one HEIC, of 0.4 bits a pixel. A usual one costs more, and has gained less, so that ratio is kind.
+
+Five public clips were kept unseen until the end, three of them in 4K. They took 0.21 to 0.40 of a37c69a0's time, with the same bytes. Four were timed beside the quicker of FFmpeg 5.1 and 9.0,
+which took 1.7, 1.9, 2.4 and 6.6 times as long as we did. Of five clips that had been seen, the worst was an Android phone's H.264, at 0.58.
+
+Two more changes are in those figures, and were not timed by themselves. Averaging and tone mapping work on vectors, and are now 6% of an iPhone's preview. And an MP4 without B-frames is no longer
+read for 16 frames past the wanted one: a frame just after a keyframe in 4K took 1.6 MB where it took 4.5. Stopping by the times of decoding would serve clips with B-frames too, but
+FFmpeg leaves the last two offsets of an index out of its shift, and `EditedClipsTest` then got the wrong frame. Unneeded frames before the wanted one are still read, since only their headers tell.
+
+## What stands in the way
+
+- **H.264 is half arithmetic decoding.** A flag takes 42 instructions and a chain of about 11 cycles, of which 10 are the decoder's own. No other part has over a tenth.
+- HEVC's interpolation is 30% of an iPhone's clip, and is bound by vectors of 128 bits.
+- **HEIC is now about half of the mix of phones,** and 57% of an intra picture is the residual reader, whose loop has 33 instructions and no branch that depends on a bin.
+  The clips' decoder has the loop filters and 10 bits, so it could take the HEICs that still go to FFmpeg.
+
 ## What went wrong
 
 - **The JVM engine took 2.5 to 3.3 times as long as with FFmpeg,** and `ChangingSizesTest` ran out of CPU time. C1 gives up on a method of over about 25 KB of
   bytecode, which then stays interpreted. With the functions split, a small clip takes 420 ms where it took 650 (H.264), and 570 as before (HEVC).
 - **FFmpeg is wrong with blocks of 16 and sample offsets.** Two of 77 random clips differed in a few samples of chroma. libde265 gives our bytes, and FFmpeg 5.1 and 9.0 do
   not. `ClipFramesTest` leaves that combination out, so only those two clips have checked it.
+- The new static tables moved the C library's variables, and `transcode`'s continuation grew to 33,650 bytes, over its test's 32 KiB. Its module now has the layout of entry 3590.
 - x265 can hang with sample offsets and no deblocking.
 
 ## How it is checked

@@ -44,28 +44,28 @@ public final class Photos {
 
     /** Writes 12 megapixels of Display P3 in 48 tiles. With an odd seed, the phone was held upright. */
     public static void writeHeic(Path file, long seed) {
-        writeHeic(file, seed, "pools=none:qp=27");
+        writeHeic(file, seed, PhotoGrain.CAMERA, "pools=none:qp=27");
     }
 
-    /** The same with the coding tools that phones use, at 0.3 to 1.5 bits a pixel. */
+    /** The same with the coding tools and the low QPs that phones use, at 0.3 to 1.3 bits a pixel. */
     public static void writeRealHeic(Path file, long seed) {
-        writeHeic(file, seed, REAL_TILES + new SplittableRandom(seed).nextInt(15, 24));
+        writeHeic(file, seed, PhotoGrain.FAINT, REAL_TILES + new SplittableRandom(seed).nextInt(9, 16));
     }
 
     /** Writes a JPEG of 12 megapixels, at 1.3 to 3.3 bits a pixel. */
     public static void writeReal(Path file, long seed) {
         new Encoder("cjpeg", "-quality %d -outfile".formatted(new SplittableRandom(seed).nextInt(77, 95)))
-                .encode(exposure(seed, HEIC_WIDTH, HEIC_HEIGHT)::writeTo, file);
+                .encode(exposure(seed, HEIC_WIDTH, HEIC_HEIGHT, PhotoGrain.CAMERA)::writeTo, file);
     }
 
-    private static void writeHeic(Path file, long seed, String coding) {
+    private static void writeHeic(Path file, long seed, PhotoGrain grain, String coding) {
         String options = """
                 -v error -y -f ppm_pipe -i - -filter_threads 1 -vf format=yuvj420p,untile=%dx%d -colorspace smpte170m
                 -c:v libx265 -preset superfast -x265-params log-level=error:frame-threads=1:keyint=1:info=0:%s
                 -vsync passthrough -bitexact -movflags +faststart -f mp4
                 """.formatted(TILES_ACROSS, TILES_DOWN, coding);
         new Encoder("ffmpeg", options)
-                .encode(exposure(seed, TILES_ACROSS * TILE_SIDE, TILES_DOWN * TILE_SIDE)::writeTo, file);
+                .encode(exposure(seed, TILES_ACROSS * TILE_SIDE, TILES_DOWN * TILE_SIDE, grain)::writeTo, file);
         TiledHeic heic = TiledHeic.ofFrames(Folders.readBytes(file), TILE_SIDE)
                 .inDisplayP3()
                 .turned(seed % 2 == 0 ? 0 : 3);
@@ -74,10 +74,10 @@ public final class Photos {
 
     private static SyntheticPhoto exposure(long seed, double pixels) {
         int width = (int) Math.sqrt(pixels * 3 / 2);
-        return exposure(seed, width, width * 2 / 3);
+        return exposure(seed, width, width * 2 / 3, PhotoGrain.CAMERA);
     }
 
-    private static SyntheticPhoto exposure(long seed, int width, int height) {
-        return new SyntheticPhoto(seed, width, height, Math.ceilDiv(width, LANDSCAPE_WIDTH), PhotoGrain.CAMERA);
+    private static SyntheticPhoto exposure(long seed, int width, int height, PhotoGrain grain) {
+        return new SyntheticPhoto(seed, width, height, Math.ceilDiv(width, LANDSCAPE_WIDTH), grain);
     }
 }
