@@ -42,3 +42,6 @@ A leader that is stopped for over half a second loses its lead, where it had abo
 - **A call whose attempt went to a node that turns late is hedged at once,** and as a retry. The hedge at 600 ms is background work, and so was not started near capacity. A send still has one hedge at most.
   Two runs at 800 a second then had 239 and 65 late calls, so no gain is shown for small calls at this load. Placement's own memory of silent peers went with it.
 - **What was left were look-ups,** 33 of 36 slow phases in one trace. While the others refused for want of a leader, the late holder was asked as a last resort, for 1 s and then 2 s. It is now left out, as a suspect is.
+  Three runs at 800 a second then had 1,848, 358 and 132 calls that were not on time, but the machine's load average was over 200, so they compare with nothing above.
+  Every tenth late call was sampled, and the slowest of those took 2.3, 1.4 and 1.7 s. **Repeat this on a quiet machine, with 23 nodes.**
+- **The Node.js client,** given all five nodes while one was paused, had 1 of 200 calls late, at 1.05 s. The old one had 35, at up to 16 s.
