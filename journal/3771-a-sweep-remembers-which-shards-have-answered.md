@@ -30,7 +30,19 @@ The options were settled by argument:
 
 Tests take shards down in turn, so that at no moment all are up, and split them meanwhile. They use the real machines on tables in memory. Nothing was run on thousands of real shards.
 
+Six real nodes with 24 shards and 200 objects had two pairs paused in turn, for 15 s each, on a busy machine:
+
+| | 30149166, one run | Now, two runs |
+|---|---|---|
+| Starting a job | 503 four times | 52 and 53 s, and it acted on all 200 |
+| A listing, resent under one id | The fifth try succeeded | The third, both times |
+| A search for failures | 4 shards left out | None with `wait=40`, in 13 and 12 s |
+| A page of a backup | 503 three times | **503 three times,** and after the fix 32 s |
+
+The backup's listing had worked, but it then looked up each key's metadata, 16 at a time and in order, and so sat out one outage after another. Those look-ups now use the sweep too.
+
 ## What stands in the way
 
+- A page of versions still reads its keys' histories in order, so it waits for each of their outages in turn.
 - A function's listing is still refused while any shard is down. Its call has only 22 s.
 - A backup asks every shard for each 1,000 keys, and among 38,400 each such page would sit out an outage. Give such a bucket an index, or have backups use scans, which needs a list that is not in the order of keys.

@@ -25,7 +25,20 @@ Five things were thought to grow with the cluster. Each unit was measured in one
 - **Eight sockets a peer.** Lanes open only on use, and consensus needs only witnesses and the other holders. [600 real nodes](1827-the-new-commit-on-600-nodes.md) had under five, and 240 with the mix of phones had 6.4.
 - **Eight continuations in 20 s were to be enough.** On those 240 machines a call sent 2.5 requests on that lane, where one was assumed, so nearly every pair would have opened it in the end. There, too, each call at first asked once who leads.
 - **A breaker for each shard** [had already gone](3480-one-table-of-peers.md). Its tick looks at the groups of this node and of peers in trouble, for about 1% of a core at 500 groups. A year on, that would be 3% to 4%.
-- **Stale load reports.** By reading only: once queues are usual, placement asks any holder that has not spoken within 50 ms, so a long leg's figures do not age with the cluster. A short leg goes by old ones, and each gateway learns by one call that a node is swamped. Nothing was changed.
+- **Stale load reports.** By reading only: once queues are usual, placement asks any holder that has not spoken within 50 ms, so a long leg's figures do not age with the cluster. A short leg goes by old ones, and each gateway learns by one call that a node is swamped.
+
+## Asking fewer bystanders
+
+On 240 full machines placement asked 4.7 peers for each call, and on 24 only 1.7, since a bystander that has not been heard lately counts as idle. A throwaway model of 240 nodes of 8 cores tried giving it the waits that the last four bystanders quoted. One seed each:
+
+| An unheard bystander counts as | Bystanders asked at 1.1 times capacity | At capacity: asked, and the median wait |
+|---|---|---|
+| **Idle, as now** | 2.0, and 1% of calls go there | 0.61, 32 ms |
+| The least of the four, draining | 1.5 | Not run |
+| Their mean, draining | 1.4 | Not run |
+| The least of the four, for 250 ms | 1.3 | 0.64, 43 ms |
+
+The best saves 0.7 of a call's 20 requests, only in overload, and lengthens waits at capacity. So none was built.
 
 ## What stands in the way
 

@@ -19,6 +19,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Versioning;
@@ -32,12 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Gatherers;
 
 /** Lists versions with all that is known of them, gives out their bytes, and takes both back in. */
 public record ObjectBackupEndpoints(ObjectStore store) {
     private static final int PAGE_VERSIONS = 256;
-    private static final int LOOK_UPS_AT_ONCE = 16;
     private static final int STEP_BYTES = 1 << 20;
 
     /** A step waits for a disk that has more than this to do. Downloads allow five times as much, and so go first. */
@@ -110,15 +109,15 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                         .stream()
                         .flatMap(entry -> entry.version().stream())
                         .toList();
-        Deadline ofLookUps = Api.deadlineOfASweep();
         var seen = new HashSet<Map.Entry<ObjectName, Long>>();
-        List<VersionDescription> described = listed.stream()
-                .gather(Gatherers.mapConcurrent(LOOK_UPS_AT_ONCE, each -> withMetadata(each, ofLookUps)))
-                .flatMap(Optional::stream)
-                .filter(version ->
-                        seen.add(Map.entry(version.name(), version.place().firstNumber())))
-                .map(VersionDescription::of)
-                .toList();
+        List<VersionDescription> described =
+                ShardSweep.lookUp(listed, each -> each.name().hash(), Api.deadlineOfASweep(), this::withMetadata)
+                        .stream()
+                        .flatMap(Optional::stream)
+                        .filter(version -> seen.add(
+                                Map.entry(version.name(), version.place().firstNumber())))
+                        .map(VersionDescription::of)
+                        .toList();
         return Json.response(
                 200,
                 listed.size() < PAGE_VERSIONS

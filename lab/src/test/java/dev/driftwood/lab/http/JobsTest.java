@@ -55,6 +55,8 @@ class JobsTest {
         ask("put_job", 200, "PUT", "/v1/jobs/own", body);
         ask("put_job", 409, "PUT", "/v1/jobs/own", body.replace(".log", ".other"));
         assertThat(find("own")).isEqualTo(job);
+        assertThat(ask("find_job", 200, "GET", "/v1/jobs/own?wait=40", "")).isEqualTo(job);
+        ask("find_job", 400, "GET", "/v1/jobs/own?wait=41", "");
         assertThat(objects).map(object -> owner.get(object + ".log").text()).containsOnly("write 1\n");
         assertThat(owner.send("GET", "/v1/triggers/own").status()).isEqualTo(404);
         assertThat(owner.send("DELETE", "/v1/triggers/jobs/own").status()).isEqualTo(404);

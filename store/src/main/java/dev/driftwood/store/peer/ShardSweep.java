@@ -4,14 +4,20 @@ import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Takes one step in each of many shards. Among thousands, some shard is always down, so it remembers which hashes are done and waits only
@@ -55,6 +61,25 @@ public final class ShardSweep {
                     ? unavailable
                     : new StoreException.Unavailable(String.valueOf(failure.getMessage()), failure);
         });
+    }
+
+    /** Like {@link #wholly}, for a look-up of each of some keys. Returns the results in their order. */
+    public static <T, R> List<R> lookUp(
+            List<T> items, Function<T, KeyHash> keyOf, Deadline deadline, BiFunction<T, Deadline, R> lookUp) {
+        Map<HashRange, List<T>> byKey = items.stream().collect(Collectors.groupingBy(item -> {
+            long hash = keyOf.apply(item).value();
+            return new HashRange(hash, hash);
+        }));
+        Map<T, R> found = new ConcurrentHashMap<>();
+        wholly(List.copyOf(byKey.keySet()), () -> deadline, (key, until) -> {
+            for (T item : byKey.getOrDefault(key, List.of())) {
+                if (!found.containsKey(item)) {
+                    found.put(item, lookUp.apply(item, until));
+                }
+            }
+            return key.last();
+        });
+        return items.stream().map(found::get).toList();
     }
 
     private static void run(

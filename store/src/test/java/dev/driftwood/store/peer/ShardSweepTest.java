@@ -6,12 +6,15 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.VirtualClock;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,28 @@ class ShardSweepTest {
         });
 
         assertThat(missed).containsExactly(HashRange.ALL.upperHalf());
+    }
+
+    @Test
+    void aThousandLookUpsSitOutOneOutageAndNotOneForEachFewKeys() {
+        List<Integer> keys = IntStream.range(0, 1000).boxed().toList();
+        var outages = new AtomicInteger();
+
+        List<Integer> found = ShardSweep.lookUp(keys, key -> KeyHash.of("k" + key), deadline(), (key, deadline) -> {
+            synchronized (this) {
+                if (key % 4 == outages.get() % 4) {
+                    if (deadline.remaining().compareTo(OUTAGE) < 0) {
+                        throw new StoreException.Unavailable("it is down", null);
+                    }
+                    clock.sleep(OUTAGE);
+                    outages.incrementAndGet();
+                }
+            }
+            return key;
+        });
+
+        assertThat(found).isEqualTo(keys);
+        assertThat(outages).hasValue(1);
     }
 
     private Deadline deadline() {
