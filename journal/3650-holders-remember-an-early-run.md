@@ -42,4 +42,20 @@ The rule is in `EarlyRunCounter`. Three parts of it were missing from the first 
 ## The acceptance of entries 3451 and 3452 is back
 
 It had failed one call of 1,200 in `SlowCommitsSimulationTest`: a logged note took 4 s of the send's 5, so its gateway took a queueing attempt for a silent one. A note in memory does not wait for a disk.
-So neither that case nor the special one of 602702b6 arises, unless the note has to be logged on slow disks.
+So the special case of 602702b6 is gone.
+
+I first left it at that. But where the note must still be logged, as with one holder, 51 of 6,000 queueing calls were accepted and failed on commits of 2 s, where the old code failed none. An attempt is now excused at most 1 s for its
+note, so that it speaks before it passes for silent. None fails then, but 46 of 12,000 calls without rivals are refused. Having an attempt run for 0.4 s before it may ask for that changed nothing, and I did not find why.
+
+Of 6,000 simulated calls with named ids, in 50 seeds, at 50059542 and with notes in memory:
+
+| Load | Accepted, before and now | Failed | Later than 30 s |
+|---|---|---|---|
+| One shared key, commits of 2 s | 1,551, 1,837 | 0, 0 | 0, 0 |
+| Two of three keys, 0.5 s | 1,977, 2,093 | 0, 0 | 0, 0 |
+| The same at 0.2 s, each sent twice | 2,583, 2,669 | 0, 0 | 0, 0 |
+| Own keys, 2 s | 6,000, 6,000 | 0, 0 | 0, 0 |
+| Three own keys, 5 s | 1,000, 2,202 | 25, **1,085** | 1, 0 |
+| Any functions, 5 s | 1,000, 2,490 | 5, **545** | 3, 0 |
+
+With commits of 5 s the logged note refused every named id. Those now fare as unnamed ids do: more succeed, and many more are accepted and time out.

@@ -151,6 +151,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3452](3452-an-answer-after-two-entries.md) | A plain key is answered after two log entries | |
 | [3650](3650-holders-remember-an-early-run.md) | Two holders remember an early run | |
 | [3651](3651-finish-rides-along.md) | Finish rides with home's next entry | |
+| [3652](3652-one-round-and-what-is-left.md) | One round for every commit, and what a call still costs | |
 
 ## The store
 
