@@ -194,6 +194,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3481](3481-relays-for-a-viral-objects-look-ups.md) | Relays for a viral object's look-ups | |
 | [3600](3600-undelete-needs-no-room.md) | `undelete` needs no room, and a full disk costs only the oldest deletes | |
 | [3601](3601-a-kept-delete-kept-a-damaged-shard-alone.md) | A kept delete kept a damaged shard alone | |
+| [3820](3820-kept-deletes-and-the-room-they-free.md) | Kept deletes and the room that they free | |
 
 ## Consensus and membership
 

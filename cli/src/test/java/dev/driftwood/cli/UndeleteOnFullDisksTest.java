@@ -14,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -75,13 +76,32 @@ class UndeleteOnFullDisksTest {
     }
 
     @Test
-    void anUploadThatIsRefusedCostsNoKeptDelete() {
+    void anUploadThatCouldNeverFitCostsNoKeptDelete() {
         putAllAndDeleteThem();
 
-        assertThat(node.put("box/huge", new byte[200 * MIB]).status()).isEqualTo(507);
+        assertThat(upload(400)).isEqualTo(507);
         awaitCollection();
 
         assertThat(kept()).hasSize(OBJECTS);
+    }
+
+    @Test
+    void aLargeUploadThatOnlyKeptDeletesKeepOutGetsItsRoom() throws IOException {
+        putAllAndDeleteThem();
+        long lacking = 200 * MIB
+                + RESERVE_BYTES
+                + AMPLE_BYTES
+                - Files.getFileStore(disk).getUsableSpace();
+        int needed = Math.toIntExact(Math.ceilDiv(lacking, OBJECT_BYTES));
+
+        assertThat(upload(200)).isEqualTo(507);
+        await().atMost(Duration.ofMinutes(1)).until(() -> kept().size() < OBJECTS);
+        awaitCollection();
+
+        assertThat(kept())
+                .hasSizeBetween(OBJECTS - needed - 1, OBJECTS - needed + 1)
+                .endsWith(key(OBJECTS - 1));
+        assertThat(upload(200)).isEqualTo(200);
     }
 
     @Test
@@ -102,6 +122,12 @@ class UndeleteOnFullDisksTest {
                         .toList());
         assertThat(terminal.fails("undelete", "box", "--at", LONG_AGO)).contains("may no longer be kept");
         assertReadableFrom(needed);
+    }
+
+    private int upload(int mib) {
+        var body = BodyPublishers.ofByteArrays(Collections.nCopies(mib, new byte[MIB]));
+        return node.send("PUT", "/box/huge", BodyPublishers.fromPublisher(body, (long) mib * MIB))
+                .status();
     }
 
     /** Returns a time at which they all existed. */

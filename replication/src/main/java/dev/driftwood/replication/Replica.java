@@ -41,6 +41,11 @@ public interface Replica {
         return 0;
     }
 
+    /** About how much such a rewrite would free. */
+    default long wastedTableBytes() throws NotApplied {
+        return 0;
+    }
+
     /** One of the files that hold the table. A later file has a higher number. */
     record TableFile(long number, long bytes) {}
 

@@ -52,6 +52,9 @@ public interface ObjectStore extends ObjectCalls {
             PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration patience, Duration left)
             throws IOException;
 
+    /** For a put of this size that found the disks full. Its holders give up kept deletes, if that makes room for it. It never blocks. */
+    void askForRoom(ObjectName name, long bytes);
+
     /** Applies the mutation at most once, trying again through leader changes until the deadline. */
     WriteResult write(Mutation mutation, Deadline deadline);
 

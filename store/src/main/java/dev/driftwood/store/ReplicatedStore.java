@@ -308,6 +308,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public void askForRoom(ObjectName name, long bytes) {
+        writer.askForRoom(name, bytes);
+    }
+
+    @Override
     public WriteResult write(Mutation mutation, Deadline deadline) {
         return writer.write(mutation, deadline);
     }

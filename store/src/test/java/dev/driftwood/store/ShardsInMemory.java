@@ -54,6 +54,7 @@ public final class ShardsInMemory implements Groups {
     public final AtomicInteger calls = new AtomicInteger();
     public final Set<GroupId> down = ConcurrentHashMap.newKeySet();
     public final Set<GroupId> reached = ConcurrentHashMap.newKeySet();
+    public volatile long wastedBytesOfEachTable;
     public volatile Interceptor interceptor = (_, _, _) -> {};
 
     private final Map<MachineId, ReplicatedMachine> machines = new ConcurrentHashMap<>();
@@ -232,6 +233,11 @@ public final class ShardsInMemory implements Groups {
         @Override
         public long term() {
             return 1;
+        }
+
+        @Override
+        public long wastedTableBytes() {
+            return wastedBytesOfEachTable;
         }
 
         @Override

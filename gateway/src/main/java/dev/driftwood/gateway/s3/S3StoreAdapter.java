@@ -17,15 +17,18 @@ import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Versioning;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -100,7 +103,7 @@ record S3StoreAdapter(
         }
         try (var _ = admission.admit(Math.min(buffered, HttpExchange.BODY_BUFFER_BYTES))) {
             var body = Channels.newChannel(request.body());
-            return written(name, store.put(put, body, request.clientsClock(), Api.PATIENCE, leftToWrite(deadline)));
+            return written(name, stream(put, body, request.length(), request.clientsClock(), deadline));
         }
     }
 
@@ -110,7 +113,22 @@ record S3StoreAdapter(
         awaitShardOf(put.name(), deadline);
         try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
                 var body = new SliceChannel(store, List.of(source), Deadline.after(leftToWrite(deadline)))) {
-            return store.put(put, body, System::nanoTime, Api.PATIENCE, leftToWrite(deadline));
+            return stream(put, body, source.length(), System::nanoTime, deadline);
+        }
+    }
+
+    /** @param length negative if it is not known */
+    private WriteResult stream(
+            PutRequest put, ReadableByteChannel body, long length, LongSupplier sendersClock, Deadline deadline)
+            throws IOException {
+        try {
+            return store.put(put, body, sendersClock, Api.PATIENCE, leftToWrite(deadline));
+        } catch (StoreException.DiskFull full) {
+            // The disks make room for a small one unasked.
+            if (length > HttpExchange.BODY_BUFFER_BYTES) {
+                store.askForRoom(put.name(), length);
+            }
+            throw full;
         }
     }
 

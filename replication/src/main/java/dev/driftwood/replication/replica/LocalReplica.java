@@ -175,6 +175,11 @@ public final class LocalReplica implements Replica {
         return state.files().liveBytes();
     }
 
+    @Override
+    public long wastedTableBytes() throws NotApplied {
+        return state.files().wastedBytes();
+    }
+
     /** Has its machine answer a query from the state as it is. */
     public ByteString answer(Command query) throws NotApplied {
         return state.readAndCache(query.getMachine(), readerOf(query));

@@ -77,6 +77,10 @@ public final class DatabaseFiles {
         return Math.max(0, usage.totalBytes() - usage.wastedBytes());
     }
 
+    public long wastedBytes() throws NotApplied {
+        return usage().wastedBytes();
+    }
+
     RewritePacer pacer() {
         return pacer;
     }

@@ -55,17 +55,22 @@ final class Disk {
         return calls.getOr(0L, () -> capacityBytes - space.spareBytes());
     }
 
-    /** How far it is below ample room, once its uploads under way and its cached copies have gone. A disk that fails lacks nothing. */
-    long lackingBytes() {
+    /**
+     * How far it is below ample room, once its uploads under way and its cached copies have gone. A disk that fails lacks nothing.
+     *
+     * @param wastedBytes of tables. Some waste is never rewritten, so it may stand for only half of that room
+     */
+    long lackingBytes(long comingBytes, long wastedBytes) {
+        long needed = ampleBytes() + comingBytes - Math.min(wastedBytes, ampleBytes() / 2);
         return calls.getOr(0L, () -> {
             long before = space.spareBytes();
-            if (before >= ampleBytes()) {
+            if (before >= needed) {
                 return 0L;
             }
             long passing = folders.passingBytes();
             // What went while the folders were listed shows in the second look, and what came is missing from the
             // first.
-            return Math.max(0, ampleBytes() - Math.max(before, space.spareBytes()) - passing);
+            return Math.max(0, needed - Math.max(before, space.spareBytes()) - passing);
         });
     }
 

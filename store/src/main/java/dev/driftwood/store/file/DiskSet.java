@@ -32,6 +32,7 @@ public final class DiskSet {
     private final Disk main;
     private final List<ExtraDisk> extra = new ArrayList<>();
     private final AtomicLong changes = new AtomicLong();
+    private final AtomicLong refusedBytes = new AtomicLong();
     private volatile List<Disk> inService;
 
     DiskSet(DiskFolders folders, long reserveBytes, MonotonicClock clock) throws IOException {
@@ -88,12 +89,24 @@ public final class DiskSet {
     }
 
     /** What must be freed so that files, which can go to any disk, and the shards' rows, which cannot, have room for a while. */
-    public long lackingBytes() {
-        var lacking = inService.stream().mapToLong(Disk::lackingBytes).summaryStatistics();
+    public long lackingBytes(long comingFileBytes, long wastedTableBytes) {
+        var lacking = inService.stream()
+                .mapToLong(disk -> disk.lackingBytes(comingFileBytes, disk.equals(main) ? wastedTableBytes : 0))
+                .summaryStatistics();
         if (lacking.getMin() > 0) {
             return lacking.getSum();
         }
-        return main.spareBytes() < 0 ? main.lackingBytes() : 0;
+        return main.spareBytes() < 0 ? main.lackingBytes(0, wastedTableBytes) : 0;
+    }
+
+    /** An upload of this size has found no room, and may be sent again. */
+    public void noteRefused(long bytes) {
+        refusedBytes.set(bytes);
+    }
+
+    /** The last such size since this was last called, or 0. */
+    public long takeRefusedBytes() {
+        return refusedBytes.getAndSet(0);
     }
 
     /** Whether any disk can spare room for what is only nice to have. */

@@ -1,5 +1,6 @@
 package dev.driftwood.store.peer;
 
+import com.google.protobuf.UInt64Value;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.CallFailed;
@@ -47,6 +48,8 @@ public final class FileService {
             Rpc.of("file.seal", TrafficClass.BULK, SealFile.parser(), FileReply.parser());
     public static final Rpc<Ticket, DiskProgress> PROGRESS =
             Rpc.of("file.progress", TrafficClass.CONTROL, Ticket.parser(), DiskProgress.parser());
+    public static final Rpc<UInt64Value, FileReply> MAKE_ROOM =
+            Rpc.of("file.make-room", TrafficClass.CONTROL, UInt64Value.parser(), FileReply.parser());
     static final Rpc<StoredFile, FileReply> SEEK =
             Rpc.of("file.seek", TrafficClass.BULK, StoredFile.parser(), FileReply.parser());
     static final Rpc<PullRange, FileReply> PULL =
@@ -90,6 +93,10 @@ public final class FileService {
                 (ticket, _) -> DiskProgress.newBuilder()
                         .setSteps(blobStore.progressTowards(ticket))
                         .build());
+        transport.serve(MAKE_ROOM, (size, _) -> {
+            blobStore.disks().noteRefused(size.getValue());
+            return reply(Status.DONE);
+        });
         transport.serve(SEEK, (file, _) -> seek(file));
         transport.serveParcels(PULL, (request, caller) -> pull(request.message(), caller));
     }

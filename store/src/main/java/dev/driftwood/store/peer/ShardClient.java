@@ -104,7 +104,11 @@ public final class ShardClient {
 
     /** By this node's map. */
     public Set<NodeId> votersFor(Ticket file) {
-        return Set.copyOf(maps.current().holders(of(file)));
+        return votersFor(new KeyHash(file.getKeyHash()));
+    }
+
+    public Set<NodeId> votersFor(KeyHash key) {
+        return Set.copyOf(maps.current().holders(of(key)));
     }
 
     public HashRange rangeAround(KeyHash key) {

@@ -201,7 +201,7 @@ final class ExpiredRowCollector {
             table.delete(RowKeys.deleteExpiry(serial));
             state.setDeletesDropped(serial);
             if (expiry.getSize() <= ObjectMachine.MAX_INLINE_BYTES) {
-                state.setDroppedInlineBytes(state.getDroppedInlineBytes() + expiry.getSize());
+                state.setDroppedInlineBytes(state.getDroppedInlineBytes() + KeptDeletes.bytesOf(expiry));
             }
         }
     }

@@ -19,6 +19,16 @@ import java.util.stream.Stream;
  * repaired, moved and spared.
  */
 record KeptDeletes(TableView table, ByteString name) {
+    /** The row of its version, its place in the queue, its pin and its first extent. Each has the key's name. */
+    private static final int ROWS = 4;
+
+    private static final int ROW_OVERHEAD_BYTES = 64;
+
+    /** About what it takes on a disk. An empty object takes something too. */
+    static long bytesOf(DeleteExpiry kept) {
+        return kept.getSize() + (long) ROWS * (kept.getNameBytes().size() + ROW_OVERHEAD_BYTES);
+    }
+
     /** @param version with the bucket and the date of its delete */
     static void keep(ShardUpdate shard, ByteString name, Version version) {
         PinnedChain.read(shard.table(), name, version.getChain()).pin(shard.table());

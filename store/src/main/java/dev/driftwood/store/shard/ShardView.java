@@ -261,7 +261,9 @@ public final class ShardView {
                                     .getCount()
                             == 1;
             kept.add(new KeptDelete(
-                    RowKeys.lastNumber(row.key()), expiry.getDeletedMillis(), isOnlyReader ? expiry.getSize() : 0));
+                    RowKeys.lastNumber(row.key()),
+                    expiry.getDeletedMillis(),
+                    isOnlyReader ? KeptDeletes.bytesOf(expiry) : 0));
         }
         return kept;
     }

@@ -2,9 +2,13 @@ package dev.driftwood.store.upkeep;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.file.DiskSet;
+import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.shard.ShardView.KeptDelete;
 import dev.driftwood.store.wire.Command;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * <p><b>Why no more go.</b> Room returns long after a release, so what is on its way counts as free. A kept delete is first released,
  * then dropped, and then its files are collected or its rows compacted. The deletes are listed before the collector's pass and the disks are measured after it,
  * so one that moves on meanwhile is counted at least once.
+ *
+ * <p>An upload that was refused counts as if it had been stored, unless even all the kept deletes would not make room for it.
  */
 final class KeptDeleteRelease {
     private static final Logger log = LoggerFactory.getLogger(KeptDeleteRelease.class);
@@ -37,7 +44,9 @@ final class KeptDeleteRelease {
     /** Bounds the memory of one pass. The next goes on. */
     private static final int MOST_CANDIDATES = 1 << 16;
 
-    private final StoreMaintenance.Node node;
+    private final NodeId self;
+    private final ShardClient shards;
+    private final Lack lack;
     private final MonotonicClock clock;
     private final List<Candidate> oldestFirst = new ArrayList<>();
     private long releasedBytes;
@@ -45,29 +54,38 @@ final class KeptDeleteRelease {
     /** A large file that is being deleted takes room for a moment and is in no folder. So a lack must show after two passes in a row. */
     private long lackedBytes;
 
+    private long uploadBytes;
+    private long lackedWithUpload;
+
+    /** See {@link DiskSet#lackingBytes}. */
+    interface Lack {
+        long bytes(long comingFileBytes, long wastedTableBytes);
+    }
+
     private record Candidate(ShardId shard, KeptDelete delete) {}
 
     private record Queue(ShardId shard, long releasedThrough, Deque<KeptDelete> page) {}
 
-    KeptDeleteRelease(StoreMaintenance.Node node, MonotonicClock clock) {
-        this.node = node;
+    KeptDeleteRelease(NodeId self, ShardClient shards, Lack lack, MonotonicClock clock) {
+        this.self = self;
+        this.shards = shards;
+        this.lack = lack;
         this.clock = clock;
     }
 
     void beforePass() {
         oldestFirst.clear();
         releasedBytes = 0;
-        if (lackedBytes <= 0) {
+        if (lackedWithUpload <= 0) {
             return;
         }
         var queues = new PriorityQueue<Queue>(
                 Comparator.comparingLong(queue -> queue.page().getFirst().deletedMillis()));
-        for (ShardId shard : node.shards().here()) {
+        for (ShardId shard : shards.here()) {
             // A newcomer without room is sent away.
-            node.shards()
-                    .readHere(
+            shards.readHere(
                             shard,
-                            (view, context) -> context.roster().voters().contains(node.self())
+                            (view, context) -> context.roster().voters().contains(self)
                                     ? queueOf(shard, view)
                                     : Optional.<Queue>empty())
                     .flatMap(queue -> queue)
@@ -78,15 +96,14 @@ final class KeptDeleteRelease {
             KeptDelete next = queue.page().removeFirst();
             if (next.serial() <= queue.releasedThrough()) {
                 releasedBytes += next.bytes();
-            } else if (bytes < lackedBytes && oldestFirst.size() < MOST_CANDIDATES) {
+            } else if (bytes < lackedWithUpload && oldestFirst.size() < MOST_CANDIDATES) {
                 bytes += next.bytes();
                 oldestFirst.add(new Candidate(queue.shard(), next));
             } else {
                 continue;
             }
             if (queue.page().isEmpty()) {
-                node.shards()
-                        .readHere(queue.shard(), (view, _) -> view.keptDeletes(next.serial(), PAGE))
+                shards.readHere(queue.shard(), (view, _) -> view.keptDeletes(next.serial(), PAGE))
                         .ifPresent(queue.page()::addAll);
             }
             if (!queue.page().isEmpty()) {
@@ -102,11 +119,25 @@ final class KeptDeleteRelease {
         return Optional.of(new Queue(shard, state.getDeletesReleased(), page)).filter(_ -> !page.isEmpty());
     }
 
-    /** @param unnamedBytes of the files that no version names, and that the pass could not yet delete */
-    void afterPass(long unnamedBytes) {
-        long lacking = node.shelf().disks().lackingBytes() - unnamedBytes;
-        long wanted = Math.min(lacking, lackedBytes) - releasedBytes;
+    /**
+     * @param unnamedBytes of the files that no version names, and that the pass could not yet delete
+     * @param refusedBytes the size of an upload that has been refused since the last pass, or 0
+     */
+    void afterPass(long unnamedBytes, long refusedBytes) {
+        long wasted = wastedTableBytes();
+        LongUnaryOperator lackWith = coming -> lack.bytes(coming, wasted) - unnamedBytes;
+        long lacking = lackWith.applyAsLong(0);
+        long wanted = Math.min(lackWith.applyAsLong(uploadBytes), lackedWithUpload) - releasedBytes;
+        if (wanted
+                > oldestFirst.stream().mapToLong(next -> next.delete().bytes()).sum()) {
+            wanted = Math.min(lacking, lackedBytes) - releasedBytes;
+        }
         lackedBytes = lacking;
+        uploadBytes = refusedBytes;
+        lackedWithUpload = lackWith.applyAsLong(refusedBytes);
+        if (wanted > 0 && !oldestFirst.isEmpty()) {
+            log.warn("The disks lack {} bytes, so the oldest deletes can soon no longer be undone", wanted);
+        }
         Map<ShardId, Long> through = new HashMap<>();
         for (int i = 0; i < oldestFirst.size() && wanted > 0; i++) {
             Candidate next = oldestFirst.get(i);
@@ -114,21 +145,28 @@ final class KeptDeleteRelease {
             wanted -= next.delete().bytes();
         }
         oldestFirst.clear();
-        if (!through.isEmpty()) {
-            log.warn("The disks lack {} bytes, so the oldest deletes can soon no longer be undone", lacking);
-        }
         through.forEach(this::release);
+    }
+
+    /** A table keeps its dropped rows until they are worth a rewrite, which may be days away. */
+    private long wastedTableBytes() {
+        long bytes = 0;
+        for (Replica replica : shards.replicasHere()) {
+            try {
+                bytes += replica.wastedTableBytes();
+            } catch (NotApplied _) {
+                // It has closed.
+            }
+        }
+        return bytes;
     }
 
     private void release(ShardId shard, long serial) {
         try {
-            node.shards()
-                    .propose(
-                            shard,
-                            Command.newBuilder()
-                                    .setReleaseDeletesThrough(serial)
-                                    .build(),
-                            Deadline.after(clock, PROPOSAL_PATIENCE));
+            shards.propose(
+                    shard,
+                    Command.newBuilder().setReleaseDeletesThrough(serial).build(),
+                    Deadline.after(clock, PROPOSAL_PATIENCE));
         } catch (NotApplied | OutcomeUnknown failure) {
             log.debug("{} is asked again after the next pass: {}", shard, failure.toString());
         }

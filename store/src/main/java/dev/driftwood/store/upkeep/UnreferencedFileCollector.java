@@ -64,7 +64,8 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
     UnreferencedFileCollector(StoreMaintenance.Node node, LastCopyHandoff offers, MeterRegistry meters) {
         this.node = node;
         this.offers = offers;
-        this.keptDeletes = new KeptDeleteRelease(node, MonotonicClock.SYSTEM);
+        this.keptDeletes = new KeptDeleteRelease(
+                node.self(), node.shards(), node.shelf().disks()::lackingBytes, MonotonicClock.SYSTEM);
         this.collected = StoreCounter.COLLECTED.in(meters);
     }
 
@@ -93,7 +94,7 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
         });
         node.custody().doubtOnly(absent.keySet());
         long measured = System.nanoTime();
-        keptDeletes.afterPass(unnamedBytes);
+        keptDeletes.afterPass(unnamedBytes, node.shelf().disks().takeRefusedBytes());
         waitingNanos += System.nanoTime() - measured;
         rest(start);
     }

@@ -163,6 +163,10 @@ public final class ObjectWriter {
         }
     }
 
+    public void askForRoom(ObjectName name, long bytes) {
+        uploads.askForRoom(name.hash(), bytes);
+    }
+
     private WriteResult putInline(PutRequest request, ByteString bytes, Pass pass, ProgressDeadline patience) {
         Content.Builder content = WriteCommands.inline(bytes);
 

@@ -1,11 +1,14 @@
 package dev.driftwood.store.write;
 
+import com.google.protobuf.UInt64Value;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.DeletionFence;
+import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.ShardClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +64,15 @@ public final class UploadResources {
         return holder.equals(transport.self())
                 ? new UploadTarget.Here(shelf, deletionFence)
                 : new UploadTarget.There(transport, holder);
+    }
+
+    /** An upload takes room here too, while it passes. */
+    void askForRoom(KeyHash key, long bytes) {
+        shelf.disks().noteRefused(bytes);
+        for (NodeId holder : shards.votersFor(key)) {
+            var _ = transport.callAsync(
+                    holder, FileService.MAKE_ROOM, UInt64Value.of(bytes), Deadline.after(STRAGGLER_GRACE));
+        }
     }
 
     /** Ends an upload in the background, so that its writer waits neither for a slow holder nor for a large delete. */

@@ -20,6 +20,7 @@ import dev.driftwood.store.wire.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 
 class KeptDeletesTest {
@@ -81,6 +82,7 @@ class KeptDeletesTest {
         delete("a");
         put("b", "late");
         delete("b");
+        long freed = shard.view().keptDeletes(0, 1).getFirst().bytes();
         shard.apply(Command.newBuilder().setReleaseDeletesThrough(1).build());
 
         age(shard, KEEP_REPLACED - 1);
@@ -90,7 +92,26 @@ class KeptDeletesTest {
         assertThat(kept(shard, "b", 0)).contains("late");
         assertThat(shard.view().state().getDroppedInlineBytes())
                 .as("until they are compacted")
-                .isEqualTo("early".length());
+                .isEqualTo(freed);
+    }
+
+    @Test
+    void theRowsOfAnEmptyObjectCountAsRoomThatItFrees() {
+        put("a", "");
+        delete("a");
+        age(shard, KEEP_REPLACED);
+        long reckoned = shard.view().keptDeletes(0, 1).getFirst().bytes();
+        long before = bytesOfRows();
+
+        age(shard, DAY);
+
+        assertThat(reckoned).isBetween(before - bytesOfRows(), 4 * (before - bytesOfRows()));
+    }
+
+    private long bytesOfRows() {
+        return StreamSupport.stream(shard.table.scanPrefix(ByteString.EMPTY).spliterator(), false)
+                .mapToLong(row -> row.key().size() + row.value().size())
+                .sum();
     }
 
     @Test
