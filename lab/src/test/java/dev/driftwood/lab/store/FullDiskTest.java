@@ -20,26 +20,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Each storage node's whole data folder is a small file system of its own. */
+/** Each storage node's whole data folder is a small file system of its own. Each test has a new cluster, whose disks no kept delete can relieve. */
 class FullDiskTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
 
     private static final int INSUFFICIENT_STORAGE = 507;
     private static final int DISK_MIB = 256;
-    private static final List<String> MOUNTS = new ArrayList<>();
 
-    private static LocalCluster cluster;
-    private static Box box;
-    private static NodeClient client;
+    private final List<String> mounts = new ArrayList<>();
+    private LocalCluster cluster;
+    private Box box;
+    private NodeClient client;
 
-    @BeforeAll
-    static void start() {
+    @BeforeEach
+    void start() {
         cluster = LAB.create(
                 ClusterSpec.of(3, 1).withSetting("store.keep_replaced", "2s").withSetting("store.upload_life", "4s"));
         for (LabNode node : cluster.nodes(Role.STORAGE)) {
@@ -48,16 +48,16 @@ class FullDiskTest {
                     ExternalCommand.of("mount", "-t", "tmpfs", "-o", "size=" + DISK_MIB + "m", "small", folder)
                             .succeeds(),
                     "mounting needs root");
-            MOUNTS.add(folder);
+            mounts.add(folder);
         }
         box = Box.on(cluster.start());
         client = cluster.node("c0").client();
     }
 
-    @AfterAll
-    static void unmount() {
+    @AfterEach
+    void unmount() {
         cluster.killAll();
-        MOUNTS.forEach(folder -> ExternalCommand.of("umount", "--lazy", folder).run());
+        mounts.forEach(folder -> ExternalCommand.of("umount", "--lazy", folder).run());
     }
 
     @Test
@@ -125,7 +125,7 @@ class FullDiskTest {
         assertThat(cluster.nodes()).allMatch(LabNode::isRunning);
     }
 
-    private static Response putFiller(int number) {
+    private Response putFiller(int number) {
         return client.put("box/fill" + number, Box.content("fill" + number, 16 * MIB));
     }
 
