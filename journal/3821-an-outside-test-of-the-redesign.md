@@ -10,9 +10,9 @@ Six storage nodes and one compute node ran on five cores, which other work share
 |---|---|---|
 | 449f9a4d | Mixed, kills, pauses, cuts, hand-overs, splits | All held |
 | c3fc887c, with a look-up or a resend straight after six successes in ten | Mixed, contention, and kills while `cluster.shard_rate=1` split shards | All held |
-| The same | All nodes killed at once, twice | **42 of 709 accepted calls failed though their shards had a majority.** Three loads shared the cores then, and it was not repeated on free ones. No answer was wrong, and the longest wait was 29.7 s |
+| The same | All nodes killed at once, twice | **In two runs, 42 of 709 and 18 of 545 accepted calls failed though their shards had a majority.** The four that were looked at timed out just after a cold start. Neither free cores nor older code were tried, so the cause is open. The longest wait was 29.7 s |
 
-The checker was older than the rule that a trigger commits nothing after a delete, and reported such versions as missed. In these runs it excused a version only if a later delete of its key began within 30 s. The longest gap was 6.2 s.
+The checker was older than the rule that a trigger commits nothing after a delete, and reported such versions as missed. In these runs it excused a version only if a later delete of its key began within 30 s. The longest gap was 6.2 s. In the last run two more versions were missed, which a delete in doubt followed after 40 s, of which the cluster was down for 29.
 
 ## Only read
 
