@@ -46,4 +46,5 @@ A leader that is stopped for over half a second loses its lead, where it had abo
   Every tenth late call was sampled, and the slowest of those took 2.3, 1.4 and 1.7 s. **Repeat this on a quiet machine, with 23 nodes.**
 - **The Node.js client,** given all five nodes while one was paused, had 1 of 200 calls late, at 1.05 s. The old one had 35, at up to 16 s.
 - **A wrong guess:** that this failover made `DamagedReplicasTest.aLeaderThatFindsTheDamageWhileItSendsItsStateToANewcomerHandsOver` fail on a crowded machine. Starved of CPU, it failed in 3 of 12 runs,
-  in none of which `FastFailover` stood, and in 3 of 12 at 30149166 too. Its cause is open. Probably the lead leaves the damaged node before that has sent its state.
+  in none of which `FastFailover` stood, and in 3 of 12 at 30149166 too. The next guess, that the lead left first, was wrong too. The log showed that a slow test gave the new table time to get its parity,
+  which then mended it in place. The test expects the state to be replaced, so it now removes the parity, as others do.

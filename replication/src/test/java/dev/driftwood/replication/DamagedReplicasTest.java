@@ -34,6 +34,7 @@ class DamagedReplicasTest {
             Node behind = cluster.node(2);
             saveASecondWriteWithout(behind, cluster);
             cluster.node(1).stop();
+            Damage.removeParity(damaged);
             Gates.flush(damaged.replica().orElseThrow());
             overwrite(damaged, ".sst");
             assertThat(damaged.localItems()).isEmpty();
@@ -75,6 +76,7 @@ class DamagedReplicasTest {
             while (TestCluster.hasFirstSegment(damaged)) {
                 damaged.append("filler" + " ".repeat(512 << 10));
             }
+            Damage.removeParity(damaged);
             Gates.flush(damaged.replica().orElseThrow());
             // Damage to a table that a compaction has read already, and is about to delete, would never be found.
             overwrite(damaged, Gates.compactToOneTable(damaged.replica().orElseThrow()));
