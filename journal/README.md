@@ -80,6 +80,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3740](3740-a-mix-of-real-shaped-files.md) | A mix of real-shaped files | |
 | [3741](3741-our-own-decoders-for-phones-clips.md) | Our own decoders for phones' clips | |
 | [3742](3742-more-kernels-for-opus.md) | More kernels for Opus, which is still behind its peer | |
+| [3840](3840-an-outside-test-of-the-clip-decoders.md) | An outside test of the clip decoders | |
 
 ## Invocations, placement and overload
 

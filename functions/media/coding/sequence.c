@@ -8,6 +8,9 @@ enum { MAX_SLOTS = 2 * MAX_FRAME_REFERENCES + 2 };
 // Kernels load a little more than they use, around any block.
 enum { MARGIN_BYTES = FRAME_STRIDE + SPARE_BYTES };
 
+// At our stride a frame may take twice the memory that FFmpeg's would. This is half of what a function usually has.
+enum { MAX_PIXEL_BYTES = 256 << 20 };
+
 typedef struct {
   coded_frame *frame;
   uint8_t *pixels;
@@ -52,15 +55,18 @@ sequence *sequence_plan(const frame_decoder *decoder, coded_bytes configuration,
 
 const frame_format *sequence_format(const sequence *self) { return &self->format; }
 
-static void make_slot(sequence *self, int index) {
+static bool make_slot(sequence *self, int index) {
   slot *made = &self->slots[index];
   int row_bytes = ((self->format.width << (self->format.depth > 8)) + 2 * SPARE_BYTES - 1) & -SPARE_BYTES;
-  if (index % (FRAME_STRIDE / row_bytes) > 0) {
+  int side_by_side = FRAME_STRIDE / row_bytes, bytes = self->format.height / 2 * 3 * FRAME_STRIDE + 2 * MARGIN_BYTES;
+  if (index % side_by_side > 0) {
     made->pixels = made[-1].pixels + row_bytes;
-    return;
+    return true;
   }
-  made->allocation = allocate(self->format.height / 2 * 3 * FRAME_STRIDE + 2 * MARGIN_BYTES, 1);
+  if (index / side_by_side >= MAX_PIXEL_BYTES / bytes) return false;
+  made->allocation = allocate(bytes, 1);
   made->pixels = (uint8_t *)made->allocation + MARGIN_BYTES - (uintptr_t)made->allocation % SPARE_BYTES;
+  return true;
 }
 
 static bool is_free(const sequence *self, const slot *slot) {
@@ -72,7 +78,7 @@ static bool give_pixels(sequence *self, coded_frame *frame) {
   while (index < MAX_SLOTS && !is_free(self, &self->slots[index])) index++;
   if (index == MAX_SLOTS) return false;
   slot *chosen = &self->slots[index];
-  if (chosen->pixels == NULL) make_slot(self, index);
+  if (chosen->pixels == NULL && !make_slot(self, index)) return false;
   chosen->frame = frame;
   frame->id = index + 1, frame->luma = chosen->pixels,
   frame->chroma = chosen->pixels + self->format.height * FRAME_STRIDE;

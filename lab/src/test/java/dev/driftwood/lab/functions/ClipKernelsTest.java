@@ -7,6 +7,7 @@ import dev.driftwood.lab.media.synthesis.Photos;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +69,15 @@ class ClipKernelsTest {
             bench.runLikeNative("preview", "'source': 'b/clip.ts', 'max_side': 328, 'at_ms': 400", "ffmpegs.png");
             assertThat(bench.read("out.png")).isEqualTo(bench.read("ffmpegs.png"));
         }
+    }
+
+    /** At the stride of our own decoders, these ten frames would take 522 MiB. */
+    @Test
+    void aTallDeepFrameWithManyReferencesFitsInMemory() {
+        bench.ffmpeg(
+                "-f lavfi -i color=red:s=2112x4352:r=25 -frames:v 10 -pix_fmt yuv420p10 -c:v libx265 -preset ultrafast"
+                        + " -x265-params log-level=none:pools=2:ref=9:bframes=0:rc-lookahead=1:allow-non-conformance=1 tall.mp4");
+        bench.runLikeNative("preview", "'source': 'b/tall.mp4', 'max_side': 64, 'at_ms': 360", "tall.png");
     }
 
     /** Garbled frames reach motions and coefficients that no encoder writes. */
