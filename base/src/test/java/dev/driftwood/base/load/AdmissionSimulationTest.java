@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import dev.driftwood.base.load.QueueingModel.Call;
 import dev.driftwood.base.load.QueueingModel.Source;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +61,19 @@ class AdmissionSimulationTest {
 
         assertThat(servedOnTime(0, SECONDS, flood)).isGreaterThan(0.85);
         assertThat(servedOnTime(SECONDS / 2, SECONDS, flood)).isGreaterThan(0.95);
-        assertSteady(flood, 0.6);
+        assertSteady(flood, Call::took, 0.6);
+    }
+
+    @Test
+    void justAboveCapacityTheQueuesSettleBelowThreeTenthsOfASecond() {
+        assertThatAFloodQueuesBriefly(NODES, 1.1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 2", "12, 10", "12, 50", "3, 10", "100, 10"})
+    @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest mean wait")
+    void andSoTheyDoInALargerFlood(int nodes, double timesCapacity) {
+        assertThatAFloodQueuesBriefly(nodes, timesCapacity);
     }
 
     /** The platform's share makes calls dearer than their weights. */
@@ -96,14 +110,24 @@ class AdmissionSimulationTest {
     void aSurgeCostsOtherFlowsNothingEvenInItsFirstSecond(int nodes, boolean hasFewHolders) {
         cluster = new QueueingModel(nodes, 2, 2);
         Source usual = source("usual", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.3);
-        var surge = new Source(
-                new AdmissionFlow("viral", Kind.HOT_OBJECT),
-                usual.cpu(),
-                hasFewHolders,
-                second -> second < 5 ? 0 : 6000);
-        cluster.run(SECONDS, usual, surge);
+        cluster.run(SECONDS, usual, viralSurge(hasFewHolders));
 
         assertThat(shareOnTime(0, SECONDS, usual)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 0.45", "100, 0.8"})
+    @ExpectedToFail(
+            issue = "A surge on a hot object that cannot spread queues for seconds",
+            with = "the longest mean wait")
+    void theQueueOfASurgeOnThreeHoldersSettles(int nodes, double belowSeconds) {
+        assertThatASurgeQueuesBriefly(nodes, true, belowSeconds);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest mean wait")
+    void theQueueOfASurgeThatSpreadsSettles() {
+        assertThatASurgeQueuesBriefly(NODES, false, 0.35);
     }
 
     @Test
@@ -202,6 +226,21 @@ class AdmissionSimulationTest {
         assertThat(shareOnTime(SECONDS + 2, SECONDS + 10, load)).isGreaterThan(0.99);
     }
 
+    @Test
+    @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest wait")
+    void noCallQueuesForOverThreeSecondsWhenAllNodesSlowDownTenfold() {
+        cluster = new QueueingModel(NODES, 2, 5);
+        cluster.changeSpeed(NODES, 0.1, 2);
+        cluster.changeSpeed(NODES, 1, SECONDS);
+        cluster.run(SECONDS + 10, source("load", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.8));
+
+        double longest = cluster.calls(Call::isAdmitted, 0, SECONDS).stream()
+                .mapToDouble(Call::queueing)
+                .max()
+                .orElseThrow();
+        assertThat(longest).as("the longest wait").isLessThanOrEqualTo(3);
+    }
+
     @ParameterizedTest
     @CsvSource({"0.3, 0.8, 20", "1, 0.5, 10"})
     void callsThatOnlyWaitForAShardGetNoOthersRefused(double stalled, double share, int seconds) {
@@ -227,16 +266,39 @@ class AdmissionSimulationTest {
         assertThat(admitted(0, 2 * SECONDS, job)).isGreaterThan(0.9 * (1 - callersShare));
     }
 
+    private void assertThatAFloodQueuesBriefly(int nodes, double timesCapacity) {
+        cluster = new QueueingModel(nodes, 2, 1);
+        Source flood = source("flood", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> timesCapacity);
+        cluster.run(SECONDS, flood);
+
+        assertSteady(flood, Call::queueing, 0.3);
+    }
+
+    private void assertThatASurgeQueuesBriefly(int nodes, boolean hasFewHolders, double belowSeconds) {
+        cluster = new QueueingModel(nodes, 2, 2);
+        Source surge = viralSurge(hasFewHolders);
+        cluster.run(SECONDS, source("usual", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.3), surge);
+
+        assertSteady(surge, Call::queueing, belowSeconds);
+    }
+
     /** The mean time of each half second's calls stays in a narrow band, so the queues neither run dry nor swing. */
-    private void assertSteady(Source source, double belowSeconds) {
+    private void assertSteady(Source source, ToDoubleFunction<Call> time, double belowSeconds) {
         DoubleSummaryStatistics times = IntStream.range(SECONDS, 2 * SECONDS - 2)
                 .mapToObj(half -> cluster.calls(
                         call -> call.isAdmitted() && call.source().equals(source), half / 2.0, (half + 1) / 2.0))
-                .mapToDouble(calls ->
-                        calls.stream().mapToDouble(Call::took).average().orElse(0))
+                .mapToDouble(calls -> calls.stream().mapToDouble(time).average().orElse(0))
                 .summaryStatistics();
-        assertThat(times.getMax()).isLessThan(belowSeconds);
+        assertThat(times.getMax()).as("the longest mean wait").isLessThan(belowSeconds);
         assertThat(times.getMin()).isGreaterThan(0.6 * times.getMax());
+    }
+
+    private static Source viralSurge(boolean hasFewHolders) {
+        return new Source(
+                new AdmissionFlow("viral", Kind.HOT_OBJECT),
+                Duration.ofMillis(LIGHT_THUMBNAIL),
+                hasFewHolders,
+                second -> second < 5 ? 0 : 6000);
     }
 
     private Source source(String name, Kind kind, int millis, DoubleUnaryOperator shareOfCapacityAt) {

@@ -25,11 +25,14 @@ final class QueueingModel {
     record Source(AdmissionFlow flow, Duration cpu, boolean hasFewHolders, DoubleUnaryOperator perSecondAt) {}
 
     /** Times are in seconds. */
-    record Call(Source source, int gateway, double sentAt, boolean isAdmitted, double took) {
+    record Call(Source source, int gateway, double sentAt, boolean isAdmitted, double queueing, double took) {
         boolean isOnTime() {
             return isAdmitted && took < Math.max(1, 3e-9 * (double) source.cpu().toNanos());
         }
     }
+
+    /** Times are in seconds. */
+    private record Run(double queueing, double took) {}
 
     private record Event(long at, Runnable action) {}
 
@@ -111,16 +114,16 @@ final class QueueingModel {
         double sentAt = (double) now / 1e9;
         var call = new Object();
         if (node.admission.admit(source.flow(), source.cpu(), call)) {
-            double took = SECONDS_TO_COMMIT + compute(source) + (random.nextDouble() < stalledShare ? 10 : 0);
-            calls.add(new Call(source, gateway, sentAt, true, took));
+            Run run = compute(source);
+            double took = SECONDS_TO_COMMIT + run.took() + (random.nextDouble() < stalledShare ? 10 : 0);
+            calls.add(new Call(source, gateway, sentAt, true, run.queueing(), took));
             after(nanos(took), () -> node.admission.release(call, true));
         } else {
-            calls.add(new Call(source, gateway, sentAt, false, 0));
+            calls.add(new Call(source, gateway, sentAt, false, 0, 0));
         }
     }
 
-    /** Returns the seconds until it is done. */
-    private double compute(Source source) {
+    private Run compute(Source source) {
         Duration cpu = source.cpu();
         boolean isShort = cpu.compareTo(SHORT) < 0 || (hasSurgeOnFewHolders && !source.hasFewHolders());
         int first = source.hasFewHolders() ? 0 : random.nextInt(nodes.size());
@@ -133,7 +136,7 @@ final class QueueingModel {
         int lanes = holder.backlog(false) > queueing + SHORT.toNanos() ? 2 : 1;
         holder.freeOfShortCallsAt = now + holder.backlog(true) + (isShort ? lanes * work / cores : 0);
         holder.freeAt = now + holder.backlog(false) + work / cores;
-        return (double) (queueing + work) / 1e9;
+        return new Run((double) queueing / 1e9, (double) (queueing + work) / 1e9);
     }
 
     private void after(long delayNanos, Runnable action) {

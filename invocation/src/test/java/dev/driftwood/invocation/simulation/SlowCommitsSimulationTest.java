@@ -41,6 +41,14 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(issue = "Calls can be accepted and then time out while commits take 5 s", with = "failed calls")
+    void namedCallsThatCannotCommitInTimeAreSeldomAccepted() {
+        Tally tally = SlowCommits.tally(5 * SEEDS, new Load(3, 0, Duration.ofSeconds(5)), true);
+
+        assertThat(tally.failed()).as("failed calls of %s", tally).isLessThanOrEqualTo(25);
+    }
+
+    @Test
     void aCallOfOneKeyWaitsForCommandsThatOutlastItsPatienceWithASilentShard() {
         for (Tally tally : run(new Load(1, 0, Duration.ofSeconds(4)))) {
             assertThat(100 * tally.succeeded()).isGreaterThanOrEqualTo(99 * tally.accepted());
