@@ -77,6 +77,7 @@ public enum FormatVersion {
     V47("70b2a05e0036", "Scans of staged rows, older failures, deletes of nothing, and first deployments"),
     V48("cb7b053859bf", "No format. It marks the commands and folders that were written after the release of V47"),
     V49("7ba0313be198", "Kept deletes, a source's deletion in commits, one table of peers, and relays of look-ups"),
+    V50("35337f577750", "Linked extents, commands that ride along, returning nodes, and splits by size"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
