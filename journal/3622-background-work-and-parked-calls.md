@@ -34,7 +34,7 @@ Its cores were 60% to 100% busy in spans of 10 s that include the uploads, so th
 The gauge also counts attempts whose sends have been refused, until their reads return, so only the successes count.
 The limit is now the 500 reads for each core, which would be about 10,800 calls in the reference lab. That was not run. Memory peaked at 84% of its cap.
 
-**In the first of those three runs, 150 calls had no known ending after 29.5 s.** The machine was five times oversubscribed, and holders did not answer in time. The tally does not tell a pending call from a look-up that failed, and the two runs that would have had none. It was not traced.
+**In the first of those three runs, 150 calls had no known ending after 29.5 s.** The machine was five times oversubscribed, and holders did not answer in time. The tally does not tell a pending call from a look-up that failed, and the two runs that would have had none. [A repeat did not find the cause](3624-parked-calls-with-no-known-ending.md).
 
 A forecast cannot tell a disk that has stopped from one that crawls, and calls that were accepted for the second would time out. A disk that ends reads late has not stopped, so for 10 s after such a read async calls are judged like others.
 

@@ -247,6 +247,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3621](3621-a-refusal-on-the-event-loop.md) | A refusal on the event loop | |
 | [3622](3622-background-work-and-parked-calls.md) | Background work, and parked calls | |
 | [3623](3623-gateways-shared-a-full-cluster-unevenly.md) | Gateways shared a full cluster unevenly | |
+| [3624](3624-parked-calls-with-no-known-ending.md) | Parked calls with no known ending | |
 | [3770](3770-shards-split-by-size-and-load.md) | Shards split by their size and their load | |
 | [3771](3771-a-sweep-remembers-which-shards-have-answered.md) | A sweep remembers which shards have answered | |
 | [3772](3772-what-a-node-keeps-for-each-peer-and-shard.md) | What a node keeps for each peer and each shard | |
