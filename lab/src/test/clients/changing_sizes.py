@@ -5,6 +5,7 @@ Usage: changing_sizes.py FOLDER
 The folder has hls.js, master.m3u8, and the variants 0.m3u8 and 1.m3u8, whose segments are VARIANT-NUMBER.ts.
 """
 
+import contextlib
 import functools
 import http.server
 import json
@@ -46,6 +47,11 @@ def mix(folder: Path, first: int) -> None:
 
 class Files(http.server.SimpleHTTPRequestHandler):
     extensions_map = {".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t"}
+
+    def handle(self) -> None:
+        """A player hangs up on a segment that it no longer wants, and the server's complaint would spoil the JSON."""
+        with contextlib.suppress(ConnectionError):
+            super().handle()
 
     def log_message(self, format: str, *arguments: object) -> None:
         pass
