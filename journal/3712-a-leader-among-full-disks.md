@@ -1,5 +1,7 @@
 # A leader among full disks never became ready
 
+**This was built as d260e3e2, and taken out again.** [The end of this entry](#why-it-was-taken-out) says why.
+
 [Entry 3159](3159-full-disks-can-leave-a-shard-without-a-leader.md) left open why the one voter with room did not take the lead from two full ones.
 
 **Cause.** It did win. A vote is saved in place and needs no room, so that entry's guess was wrong. But its first entry reached neither follower, since a full disk drew on its ballast only for a write in doubt.
@@ -20,3 +22,8 @@ On three real nodes with 48 objects, a program filled disks every 0.2 s. One run
 A test of three full disks in one process passed without the fix, and was dropped.
 
 **Cost.** About 24 KiB of each full follower's ballast for each election.
+
+## Why it was taken out
+
+On a busy machine the first of those tests failed in 11 of 20 runs. The voter with room won, let a client's write into its log, and stepped down 1.4 s later for want of heartbeats, so the write ended in doubt and the lead did not stay.
+The former leader never learnt who led. My guess is that it refused the first entry, and that a refusal carries no word of its disk, so that the new leader took it for roomy. That was not traced. The limit stands again.

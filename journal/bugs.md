@@ -311,8 +311,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [3156](3156-a-trigger-did-not-list-a-success-that-lost-its-writes.md) | A trigger did not list a success that had lost its writes |
 | [3157](3157-one-missed-roll-call-refused-a-revival.md) | One missed roll call refused a revival |
 | [3158](3158-readers-wait-for-a-round-that-has-listed.md) | Readers wait for a round that has listed |
-| [3159](3159-full-disks-can-leave-a-shard-without-a-leader.md) | Full disks can leave a shard without a leader |
-| [3712](3712-a-leader-among-full-disks.md) | A leader among full disks never became ready |
+| [3159](3159-full-disks-can-leave-a-shard-without-a-leader.md) | Full disks can leave a shard without a leader (open) |
 | [3170](3170-a-tests-addresses-could-be-a-labs.md) | A test's addresses could be a lab's |
 | [3200](3200-a-listing-that-lagged-removed-a-backup.md) | A listing that lagged made `--keep` remove the new backup |
 | [3201](3201-one-bad-file-voided-every-backup.md) | One bad file voided every backup |

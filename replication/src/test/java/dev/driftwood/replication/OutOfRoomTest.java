@@ -253,22 +253,6 @@ class OutOfRoomTest {
         }
     }
 
-    @Test
-    void theOneVoterWithRoomTakesTheLeadAndSaysWhyItTakesNoWrites() throws Exception {
-        for (int number = 0; number < 2; number++) {
-            mountDisk(Files.createDirectory(folder.resolve("n" + number)), "size=128m");
-        }
-        try (var cluster = clusterWithASavedWrite()) {
-            fill(cluster.node(1).folder);
-            fill(cluster.node(0).folder);
-
-            cluster.runUntil(cluster.node(2)::leads);
-
-            assertThatThrownBy(() -> cluster.node(2).append("refused")).isInstanceOf(NotApplied.NoRoom.class);
-            assertThat(cluster.node(0).items()).containsExactly("saved");
-        }
-    }
-
     /** The leader's disk is full too, so that it does not matter who leads. */
     @Test
     void andThoughBothOfItHaveNoFreeByte() throws Exception {

@@ -115,17 +115,12 @@ final class FollowerTracker {
         return isFull(node) && hasRoom() && !isNeededToSettleDoubt(node);
     }
 
-    /**
-     * Whether this leader has yet to commit, and the other voters are not taking its entries. Unless reads wait for that commit, a
-     * peer that lacks earlier writes keeps its ballast.
-     */
+    /** Whether reads wait for this leader's first commit, and the other voters are not taking its entries. */
     boolean isNeededToSettleDoubt(NodeId node) {
         FollowerProgressPatch follower = followers.get(node);
         var roster = state.context().roster();
         return follower != null
-                && !follower.division().getInfo().isLeaderReady()
-                && (follower.info().getNextIndex() > state.context().index()
-                        || LeaderOperations.isInDoubt(follower.division(), state.context()))
+                && LeaderOperations.isInDoubt(follower.division(), state.context())
                 && roster.voters().stream()
                                 .filter(voter -> !voter.equals(node) && !failedLastCall.contains(voter))
                                 .filter(voter -> voter.equals(host.self()) || (!isFull(voter) && !isSilent(voter)))

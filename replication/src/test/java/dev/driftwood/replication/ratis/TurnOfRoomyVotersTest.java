@@ -3,6 +3,7 @@ package dev.driftwood.replication.ratis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.VirtualClock;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,7 @@ class TurnOfRoomyVotersTest {
     private final TurnOfRoomyVoters turn = new TurnOfRoomyVoters(clock);
 
     @Test
-    void aFullDiskStandsSoonerIfAVoterIsSilent() {
+    void aFullDiskStandsOnlyIfAVoterIsSilent() {
         assertThat(turn.hasPassed(true)).isFalse();
 
         clock.sleep(Duration.ofSeconds(10));
@@ -23,6 +24,7 @@ class TurnOfRoomyVotersTest {
     }
 
     @Test
+    @ExpectedToFail(issue = "Full disks can leave a shard without a leader", with = "after an hour without a leader")
     void aFullDiskStandsAtLastThoughAllVotersAnswer() {
         var _ = turn.hasPassed(false);
 
