@@ -1,7 +1,6 @@
 package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.client.InvocationReply;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -58,10 +58,12 @@ class OneEntryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true,true,1", "true,false,1", "false,false,2"})
-    void aNamedIdTakesNoEntryBeforeItsCommit(boolean isRouted, boolean isFirstSend, int entries) {
+    @CsvSource({"true,true,1", "true,false,1", "false,false,3"})
+    void aNamedIdTakesNoEntryBeforeItsCommit(boolean isRouted, boolean isFirstSend, int commands) {
         NodeClient gateway = cluster.nodes().node("c0").client();
-        double before = total("driftwood_consensus_batch_count");
+        double before = total("driftwood_consensus_batch_sum");
+        double entriesBefore = total("driftwood_consensus_batch_count");
+        var ids = new ArrayList<String>();
         for (int call = 0; call < CALLS; call++) {
             String output = newOutput();
             String id = isRouted ? routedTo(output) : UUID.randomUUID().toString();
@@ -70,9 +72,17 @@ class OneEntryTest {
                     ? gateway.invokeAsNew(id, "blind", arguments)
                     : gateway.invokeAs(id, "blind", arguments);
             assertThat(reply.succeeded()).isTrue();
+            ids.add(id);
         }
+        awaitLastCommands(ids);
 
-        assertThat((total("driftwood_consensus_batch_count") - before) / CALLS).isCloseTo(entries, within(0.4));
+        // A plain key whose home happens to hold its output takes fewer.
+        double taken = total("driftwood_consensus_batch_sum") - before;
+        assertThat(taken / CALLS).isBetween(0.6 * commands, commands + 0.4);
+        if (!isRouted) {
+            // How many last commands share an entry depends on the pace of the calls.
+            assertThat(total("driftwood_consensus_batch_count") - entriesBefore).isLessThan(taken);
+        }
     }
 
     @ParameterizedTest
@@ -168,12 +178,19 @@ class OneEntryTest {
 
     private static double commandsFor(String then, int size, UnaryOperator<String> idFor) {
         double before = total("driftwood_consensus_batch_sum");
+        var ids = new ArrayList<String>();
         for (int call = 0; call < CALLS; call++) {
             String output = newOutput();
-            assertThat(invoke(idFor.apply(output), output, then, size).succeeded())
-                    .isTrue();
+            ids.add(idFor.apply(output));
+            assertThat(invoke(ids.getLast(), output, then, size).succeeded()).isTrue();
         }
+        awaitLastCommands(ids);
         return total("driftwood_consensus_batch_sum") - before;
+    }
+
+    /** A plain key's last command follows its answer, and a look-up waits for it. */
+    private static void awaitLastCommands(List<String> ids) {
+        ids.forEach(cluster::awaitEnd);
     }
 
     private static double total(String metric) {
