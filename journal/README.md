@@ -248,10 +248,10 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3622](3622-background-work-and-parked-calls.md) | Background work, and parked calls | |
 | [3623](3623-gateways-shared-a-full-cluster-unevenly.md) | Gateways shared a full cluster unevenly | |
 | [3624](3624-parked-calls-with-no-known-ending.md) | Parked calls with no known ending | |
+| [3860](3860-the-flood-on-23-nodes.md) | The flood on 23 nodes, where the sender is the limit | |
 | [3770](3770-shards-split-by-size-and-load.md) | Shards split by their size and their load | |
 | [3771](3771-a-sweep-remembers-which-shards-have-answered.md) | A sweep remembers which shards have answered | |
 | [3772](3772-what-a-node-keeps-for-each-peer-and-shard.md) | What a node keeps for each peer and each shard | |
-| [3420](3420-one-bound-on-unfinished-work.md) | One bound on unfinished work, which is not in the product yet | |
 
 ## Clients, the network and the JVM
 
