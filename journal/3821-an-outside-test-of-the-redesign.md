@@ -33,3 +33,14 @@ The kept trial run, put-off applying, the log's checksum, TLS records, forwardin
 | `FullDiskTest` | It failed once. By the logs, filling one disk released the first test's kept deletes, which then emptied the second disk that had been filled. Each test now has its own cluster, and the same assertions |
 
 [Entry 3820](3820-kept-deletes-and-the-room-they-free.md) has the faults of kept deletes.
+
+## Tests that failed once in a full run
+
+Each was a race in the test, and the product was right. Only the first was read by somebody else.
+
+| Test | Cause |
+|---|---|
+| `LogSegmentsTest` | Its set-up did not wait for the third replica to open |
+| `ChangingSizesTest` | A player hung up, and the file server's complaint came before the JSON |
+| `OneEntryTest` | A plain key's last command now follows its answer, and was counted with the next series. Its new case counted entries, which depends on the pace of calls, and now counts commands |
+| `ExactlyOnceTest` | A disarmed tripwire armed itself again on a restarted node that loaded the class later. By the log, the second attempt went on just as the debugger left |

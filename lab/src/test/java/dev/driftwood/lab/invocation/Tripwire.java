@@ -59,6 +59,7 @@ final class Tripwire implements AutoCloseable {
     private final Step step;
     private final List<VirtualMachine> attached = new CopyOnWriteArrayList<>();
     private final BlockingQueue<LabNode> stops = new LinkedBlockingQueue<>();
+    private boolean isDisarmed;
 
     /** Call before the cluster starts. */
     static LocalCluster allowIn(LocalCluster cluster) {
@@ -85,8 +86,9 @@ final class Tripwire implements AutoCloseable {
         return !stops.isEmpty();
     }
 
-    /** Lets later threads pass. One that has stopped stays stopped. */
-    void disarm() {
+    /** Lets later threads pass, also on a node that has yet to load the step's class. One that has stopped stays stopped. */
+    synchronized void disarm() {
+        isDisarmed = true;
         attached.forEach(vm -> whileAlive(() -> vm.eventRequestManager().deleteAllBreakpoints()));
     }
 
@@ -124,7 +126,10 @@ final class Tripwire implements AutoCloseable {
         }
     }
 
-    private void arm(ReferenceType type) {
+    private synchronized void arm(ReferenceType type) {
+        if (isDisarmed) {
+            return;
+        }
         Method method = type.methodsByName(step.method).getFirst();
         var breakpoint = type.virtualMachine().eventRequestManager().createBreakpointRequest(method.location());
         breakpoint.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
