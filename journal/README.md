@@ -197,6 +197,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3601](3601-a-kept-delete-kept-a-damaged-shard-alone.md) | A kept delete kept a damaged shard alone | |
 | [3820](3820-kept-deletes-and-the-room-they-free.md) | Kept deletes and the room that they free | |
 | [3821](3821-an-outside-test-of-the-redesign.md) | An outside test of the changes since 30149166 | |
+| [3870](3870-pushes-to-a-mirror-take-turns.md) | Pushes to a mirror of the catalog take turns | |
 
 ## Consensus and membership
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -176,7 +175,7 @@ public final class Catalog {
                 } catch (OutcomeUnknown _) {
                     mayHaveCommitted = true;
                 }
-                hasTurn = hasTurn || (!mayHaveCommitted && awaitTurn(lastTry));
+                hasTurn = hasTurn || (!mayHaveCommitted && CatalogReplication.awaitTurn(turn, lastTry));
             } while ((mayHaveCommitted ? deadline : lastTry).pause(pauseAfterConflict()));
             throw new NotApplied("other changes kept getting in first");
         } catch (NotApplied e) {
@@ -219,16 +218,6 @@ public final class Catalog {
         }
     }
 
-    /** False once the deadline has passed or the thread is interrupted. */
-    private boolean awaitTurn(Deadline deadline) {
-        try {
-            return turn.tryAcquire(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
-    }
-
     private CatalogTransaction begin(Deadline deadline) throws NotApplied {
         CatalogState primary =
                 replication.pullFromPrimary(replication.revisionsAt(CatalogQuorums.PRIMARY, deadline), deadline);
@@ -246,9 +235,8 @@ public final class Catalog {
 
     /** Returns how many have this node's copy, as soon as that is enough. */
     private int pushToMirrors(int enough, Deadline deadline) {
-        CatalogSnapshot snapshot = lastKnown();
         return CatalogReplication.poll(CatalogQuorums.MIRRORS, mirror -> {
-                    replication.pushToMirror(mirror, snapshot, deadline);
+                    replication.pushToMirror(mirror, deadline);
                     return true;
                 })
                 .await(answers -> answers.size() >= enough, deadline)

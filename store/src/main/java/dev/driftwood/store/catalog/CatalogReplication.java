@@ -14,6 +14,10 @@ import dev.driftwood.store.wire.CatalogQuery;
 import dev.driftwood.store.wire.CatalogState;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** This node's copy of the catalog, and the calls that move segments between it and the groups. Thread-safe. */
 final class CatalogReplication {
@@ -23,6 +27,7 @@ final class CatalogReplication {
     }
 
     private final GroupCalls groups;
+    private final Map<GroupRecipient, Semaphore> turnsToPush = new ConcurrentHashMap<>();
     private volatile CatalogSnapshot copy = CatalogSnapshot.EMPTY;
 
     CatalogReplication(GroupCalls groups) {
@@ -86,8 +91,34 @@ final class CatalogReplication {
         return decided;
     }
 
-    /** Brings a mirror up to the snapshot. One that was revived gets all that the primary has by now, and so counts again. */
-    void pushToMirror(GroupRecipient mirror, CatalogSnapshot snapshot, Deadline deadline) throws NotApplied {
+    /**
+     * Brings a mirror up to this node's copy. Changes do not wait for the slowest mirrors, so pushes to one take turns.
+     * Otherwise each would hold and send all that the mirror lacks, and put it further behind.
+     */
+    void pushToMirror(GroupRecipient mirror, Deadline deadline) throws NotApplied {
+        Semaphore turn = turnsToPush.computeIfAbsent(mirror, _ -> new Semaphore(1));
+        if (!awaitTurn(turn, deadline)) {
+            throw new NotApplied(mirror + " has not confirmed an earlier copy");
+        }
+        try {
+            bringUp(mirror, copy(), deadline);
+        } finally {
+            turn.release();
+        }
+    }
+
+    /** False once the deadline has passed or the thread is interrupted. */
+    static boolean awaitTurn(Semaphore turn, Deadline deadline) {
+        try {
+            return turn.tryAcquire(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    /** A mirror that was revived gets all that the primary has by now, and so counts again. */
+    private void bringUp(GroupRecipient mirror, CatalogSnapshot snapshot, Deadline deadline) throws NotApplied {
         CatalogState reported = revisionsAt(mirror, deadline);
         if (CatalogRecovery.hasLostNothing(reported)) {
             push(mirror, reported, snapshot, deadline);
