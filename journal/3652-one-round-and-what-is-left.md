@@ -23,6 +23,15 @@ No profile was taken, and 33 calls a second did not fit these cores.
 A routed call has no entry left to lose. Of its 11.3 requests in one window, 4.1 went to witnesses, 2.2 were Raft's, 1.5 kept the note, 1.1 asked for a term, 0.8 proposed, and 0.5 were queries. The claim, which a result that went
 straight home would save, was 0.3. So the next gain is in the one entry, and not in the protocol around it.
 
+On a quiet machine, with six nodes at 33 routed calls a second each and 70 s of warm-up, 4b0cb566 took **0.74 of a37c69a0's CPU and 0.75 of its wait.** These are the last windows of three alternating runs. No call was wrong.
+
+| In ms | a37c69a0 | 4b0cb566 |
+|---|---|---|
+| CPU | 17.25, 16.62, 17.03 | 12.62, 12.40, 12.53 |
+| The same in each run's first window | 21.4 to 22.5 | 17.1 to 18.4 |
+| Median wait | 13.6, 13.1, 13.0 | 9.8, 9.7, 9.8 |
+| p99 | 25, 22, 27 | 19, 18, 21 |
+
 ## One round
 
 `RunCommit` had a direct round and a staged one, each with its own handling of failures. It now has one: plan, stage the other keys, decide at a key's shard or at home, apply, and finish. The commands are the same.

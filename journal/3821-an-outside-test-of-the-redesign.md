@@ -44,3 +44,6 @@ Each was a race in the test, and the product was right. Only the first was read 
 | `ChangingSizesTest` | A player hung up, and the file server's complaint came before the JSON |
 | `OneEntryTest` | A plain key's last command now follows its answer, and was counted with the next series. Its new case counted entries, which depends on the pace of calls, and now counts commands |
 | `ExactlyOnceTest` | A disarmed tripwire armed itself again on a restarted node that loaded the class later. By the log, the second attempt went on just as the debugger left |
+
+`LogSegmentsTest.aReplicaClosesThoughItsLogFailsBeforeAllThatIsCommittedIsApplied` failed once too, since no thread came to wait for the applier. That was not reproduced in 55 runs. By reading, a follower that has put off applying,
+or has only just opened, is not inside an entry when it closes. The test now waits until it is.

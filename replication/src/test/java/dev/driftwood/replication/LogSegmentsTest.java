@@ -233,12 +233,15 @@ class LogSegmentsTest {
         Replica replica = follower.replica().orElseThrow();
         RaftLog log = Gates.serverOf(replica).getRaftLog();
         Thread closing = Thread.ofPlatform().unstarted(follower::stop);
+        cluster.runUntil(() -> follower.localItems().contains("saved"));
 
         Gates.whileStalled(replica, () -> {
             first.append("being applied");
             first.append("unreadable");
             long committed = Gates.applied(first.replica().orElseThrow()).getIndex();
             await().atMost(TestCluster.PATIENCE).until(() -> log.getLastCommittedIndex() >= committed);
+            // A follower may put off applying, and its closing would then wait for nothing.
+            await().atMost(TestCluster.PATIENCE).until(LogSegmentsTest::isAnyApplierStalled);
             closing.start();
             await().atMost(TestCluster.PATIENCE).until(LogSegmentsTest::isAnyThreadWaitingForAnApplier);
             log.close();
@@ -248,6 +251,12 @@ class LogSegmentsTest {
         assertThat(closing.join(TestCluster.PATIENCE.dividedBy(2)))
                 .as("it has closed")
                 .isTrue();
+    }
+
+    private static boolean isAnyApplierStalled() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().endsWith("StateMachineUpdater"))
+                .anyMatch(thread -> thread.getState() == Thread.State.BLOCKED);
     }
 
     private static boolean isAnyThreadWaitingForAnApplier() {
