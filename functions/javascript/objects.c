@@ -1,4 +1,4 @@
-// The natives that read and write objects, and fork. Each may pause the script, and carry on in another process.
+// The natives that read and write objects, fork and checkpoint. Each may pause the script, and carry on in another process.
 
 #include "natives.h"
 
@@ -156,6 +156,37 @@ NATIVE(fork_tasks) {
   return all;
 }
 
+// checkpoint(milliseconds) gives false after a cancel.
+NATIVE(checkpoint) {
+  prepare_for_first_look(js, NULL);
+  return JS_NewBool(js, dw_try_sleep(number_of(js, given[0])));
+}
+
+// callAll(function, count, jsonTexts) gives a code, or null, and a text for each child. It gives null after a cancel.
+NATIVE(call_all) {
+  prepare_for_first_look(js, NULL);
+  const char *function = text_of(js, given[0]);
+  size_t children = number_of(js, given[1]);
+  const char **arguments = (const char **)dw_alloc(children * sizeof *arguments);
+  for (size_t i = 0; i < children; i++) {
+    JSValue text = JS_GetPropertyUint32(js, given[2], i);
+    arguments[i] = text_of(js, text);
+    JS_FreeValue(js, text);
+  }
+  dw_result *results = dw_try_call_all(function, arguments, children);
+  JSValue all = results ? JS_NewArray(js) : JS_NULL;
+  for (size_t i = 0; i < children; i++) {
+    JS_FreeCString(js, arguments[i]);
+    if (!results) continue;
+    JS_SetPropertyUint32(js, all, 2 * i, results[i].code ? JS_NewString(js, results[i].code) : JS_NULL);
+    JS_SetPropertyUint32(js, all, 2 * i + 1, JS_NewStringLen(js, results[i].text, results[i].length));
+  }
+  JS_FreeCString(js, function);
+  free((void *)arguments);
+  free(results);
+  return all;
+}
+
 const native OBJECT_NATIVES[] = {
     {"open", open_object, 1},
     {"openRendition", open_rendition, 4},
@@ -169,5 +200,7 @@ const native OBJECT_NATIVES[] = {
     {"appendBlind", append_blind, 2},
     {"delete", delete_object, 2},
     {"fork", fork_tasks, 2},
+    {"checkpoint", checkpoint, 1},
+    {"callAll", call_all, 3},
     {0},
 };

@@ -87,6 +87,11 @@ DW_IMPORT(require_room) void dw_host_require_room(int64_t bytes, size_t writes);
 DW_IMPORT(fork) int dw_host_fork(size_t count, uint32_t *lengths);
 DW_IMPORT(take_results) void dw_host_take_results(void *all);
 DW_IMPORT(return_from_task) __attribute__((noreturn)) void dw_host_return_from_task(const void *bytes, size_t length);
+/*
+ * `calls` is empty, or a function's name and then each child's arguments. Returns -1 after a cancel, and otherwise the size of the results,
+ * which dw_host_take_results() gives as a code and a text for each child. All of these end with a NUL. It fills in the length of each text.
+ */
+DW_IMPORT(checkpoint) int dw_host_checkpoint(int64_t sleep_milliseconds, const char *calls, size_t calls_length, uint32_t *lengths);
 /* Fills the range with zeros, cheaply. Zeros do not travel. */
 DW_IMPORT(discard) void dw_host_discard(void *bytes, size_t length);
 DW_IMPORT(fail)
@@ -312,6 +317,71 @@ static inline dw_bytes *dw_fork(size_t count, dw_task *task, void *context) {
   for (size_t i = 0; i < count; i++) memcpy(results[i].bytes, returned[i].bytes, lengths[i]);
 #endif
   return results;
+}
+
+/* ---- Workflows. See docs/workflows.md. Each call here commits the writes so far, and goes on under fresh limits. ---- */
+
+/* Returns false if the workflow has been cancelled. This step is then its last, and ends at its next checkpoint. */
+static inline bool dw_try_sleep(int64_t milliseconds) {
+  fflush(NULL);
+  return dw_host_checkpoint(milliseconds, NULL, 0, NULL) >= 0;
+}
+
+static inline void dw_sleep(int64_t milliseconds) {
+  if (!dw_try_sleep(milliseconds)) dw_fail("cancelled", "the workflow was cancelled");
+}
+
+static inline void dw_checkpoint(void) { dw_sleep(0); }
+
+typedef struct {
+  const char *code; /* NULL if the child succeeded */
+  const char *text; /* what it printed, or its failure's message. It ends with a NUL */
+  size_t length;
+} dw_result;
+
+/*
+ * Runs the function, which may be DW_SELF, once for each JSON text, side by side, and waits until all have ended. One free() frees
+ * their results. It returns NULL if the workflow has been cancelled.
+ */
+static inline dw_result *dw_try_call_all(const char *function, const char *const *arguments, size_t count) {
+  size_t size = strlen(function) + 1;
+  for (size_t i = 0; i < count; i++) size += strlen(arguments[i]) + 1;
+  char *calls = dw_alloc(size), *next = calls;
+  for (size_t i = 0; i <= count; i++) {
+    const char *text = i == 0 ? function : arguments[i - 1];
+    size_t length = strlen(text) + 1;
+    memcpy(next, text, length);
+    next += length;
+  }
+  uint32_t *lengths = dw_alloc(count * sizeof *lengths);
+  fflush(NULL);
+  int total = dw_host_checkpoint(0, calls, size, lengths);
+  dw_result *results = total < 0 ? NULL : dw_alloc(count * sizeof *results + total);
+  if (results) dw_host_take_results(next = (char *)(results + count));
+  for (size_t i = 0; results && i < count; i++) {
+    char *text = next + strlen(next) + 1;
+    results[i] = (dw_result){*next ? next : NULL, text, lengths[i]};
+    next = text + lengths[i] + 1;
+  }
+  free(lengths);
+  free(calls);
+  return results;
+}
+
+/* The same, but it fails after a cancel, or as the first child did that failed. */
+static inline dw_result *dw_call_all(const char *function, const char *const *arguments, size_t count) {
+  dw_result *results = dw_try_call_all(function, arguments, count);
+  if (!results) dw_fail("cancelled", "the workflow was cancelled");
+  for (size_t i = 0; i < count; i++) {
+    if (results[i].code) dw_fail(results[i].code, "%s", results[i].text);
+  }
+  return results;
+}
+
+/* Returns what one child printed. Give it back with free(). */
+static inline char *dw_call(const char *function, const char *arguments) {
+  dw_result *only = dw_call_all(function, &arguments, 1);
+  return memmove(only, only->text, only->length + 1);
 }
 
 /* ---- JSON ---- */

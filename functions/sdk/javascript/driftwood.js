@@ -1,7 +1,7 @@
-// The global `driftwood`: arguments, objects and forking. Every call is synchronous, and any may move the script.
+// The global `driftwood`: arguments, objects, forking and workflows. Every call is synchronous, and any may move the script.
 
 import { StoreError, reportUncaught } from "./errors.js";
-import { bytesOf, host, requireInteger, requireName, requireOptions, requireString } from "./host.js";
+import { bytesOf, host, requireInteger, requireName, requireNumber, requireOptions, requireString } from "./host.js";
 import { scratch } from "./scratch.js";
 
 const MAX_TASKS = 256;
@@ -62,6 +62,17 @@ class OpenObject {
   }
 }
 
+/** @type {(options: any, what: string) => string} */
+function jsonOf(options, what) {
+  if (options?.constructor !== Object) throw new TypeError(`${what} must be a plain object`);
+  return JSON.stringify(options, (name, value) => {
+    if (value instanceof Map || value instanceof Set || (typeof value === "number" && !Number.isFinite(value))) {
+      throw new TypeError(`JSON has no form for the option "${name}"`);
+    }
+    return value;
+  });
+}
+
 /**
  * @param {boolean} isOptional
  * @param {string} functionName empty for this script itself
@@ -70,14 +81,8 @@ class OpenObject {
  * @returns {OpenObject | null}
  */
 function openRendition(isOptional, functionName, source, options = {}) {
-  if (options?.constructor !== Object) throw new TypeError("the options of a rendition must be a plain object");
+  const text = jsonOf(options, "the options of a rendition");
   requireName(functionName, "a function's name");
-  const text = JSON.stringify(options, (name, value) => {
-    if (value instanceof Map || value instanceof Set || (typeof value === "number" && !Number.isFinite(value))) {
-      throw new TypeError(`JSON has no form for the option "${name}"`);
-    }
-    return value;
-  });
   const descriptor = host.openRendition(functionName, requireName(source), text, isOptional);
   return descriptor === null ? null : new OpenObject(host, descriptor);
 }
@@ -131,6 +136,29 @@ function fork(items, task) {
   return results.map((bytes) => host.deserialize(bytes));
 }
 
+const cancelled = () => new StoreError("cancelled", "the workflow was cancelled");
+
+/** @param {number} milliseconds */
+function sleep(milliseconds) {
+  if (!host.checkpoint(Math.ceil(requireNumber(milliseconds, "the time", 0, Number.MAX_SAFE_INTEGER)))) throw cancelled();
+}
+
+/**
+ * @param {string} functionName empty for this script itself
+ * @param {object[]} all the arguments of each child
+ * @returns {string[]}
+ */
+function callAll(functionName, all) {
+  if (!Array.isArray(all)) throw new TypeError("callAll takes a function's name and an array of arguments");
+  const texts = Array.from(all, (each) => jsonOf(each, "a child's arguments"));
+  const ended = host.callAll(requireName(functionName, "a function's name"), texts.length, texts);
+  if (ended === null) throw cancelled();
+  const results = texts.map((_, i) => (ended[2 * i] === null ? ended[2 * i + 1] : new StoreError(ended[2 * i], ended[2 * i + 1])));
+  const failure = results.find((result) => result instanceof StoreError);
+  if (failure) throw Object.assign(new StoreError(failure.code, failure.message), { results });
+  return results;
+}
+
 // Invocations share their computing until they look at something that differs, so each argument is fetched when it is used.
 function lazyArguments() {
   const outline = host.argument("", true);
@@ -165,5 +193,9 @@ export const driftwood = {
   appendBlind: (name, data) => storeOf(name).appendBlind(name, bytesOf(data)),
   delete: (name, options) => storeOf(name).delete(name, conditionOf(requireOptions(options, "ifVersion").ifVersion)),
   fork,
+  checkpoint: () => sleep(0),
+  sleep,
+  call: (functionName, args = {}) => callAll(functionName, [args])[0],
+  callAll,
   fail: (code, message = "") => host.fail(requireName(code, "the code"), requireString(message, "the message")),
 };

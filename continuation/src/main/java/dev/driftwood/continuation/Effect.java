@@ -1,5 +1,6 @@
 package dev.driftwood.continuation;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 
@@ -122,6 +123,26 @@ public sealed interface Effect {
         public static final int MAX_TASKS = 256;
         public static final int MAX_RESULT_BYTES = 4 << 20;
         public static final int MAX_BYTES_OF_ALL_RESULTS = 64 << 20;
+
+        @Override
+        public String key() {
+            return "";
+        }
+    }
+
+    /**
+     * Asks for the writes so far to be committed together with this continuation. Answer: {@link EffectAnswer.Saved} to the run that
+     * asked, and {@link EffectAnswer.Resumed} to the continuation, once the time has passed and all the children have ended.
+     *
+     * @param function that of the children, or empty for the one that asks
+     * @param arguments a JSON text for each child
+     */
+    record Checkpoint(Duration sleep, String function, java.util.List<String> arguments) implements Effect {
+        public static final int MAX_CHILDREN = 1000;
+        public static final int MAX_BYTES_OF_A_CHILD = 64 << 10;
+        public static final int MAX_BYTES_OF_ALL_CHILDREN = 256 << 10;
+        public static final EffectAnswer OUTSIDE_A_WORKFLOW = new EffectAnswer.Rejected(
+                "only a workflow can checkpoint, call or sleep; start it with POST /v1/functions/NAME/workflows");
 
         @Override
         public String key() {

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -102,6 +103,20 @@ public sealed interface EffectAnswer {
         public Duration cpu() {
             return tasks.stream().map(task -> task.usage().cpu()).reduce(Duration.ZERO, Duration::plus);
         }
+    }
+
+    /** The continuation has been taken, so this run ends as a success that prints nothing. */
+    record Saved() implements EffectAnswer {}
+
+    /**
+     * Goes on from a checkpoint, with all of its limits anew.
+     *
+     * @param isCancelled whether this is its last step, in which case it is told no results
+     * @param results one for each child, in order
+     */
+    record Resumed(Instant time, RandomSeed seed, boolean isCancelled, List<Result> results) implements EffectAnswer {
+        /** @param code empty if the text is a result, and not a failure's message */
+        public record Result(String code, String text) {}
     }
 
     /**

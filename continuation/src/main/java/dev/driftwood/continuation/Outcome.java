@@ -38,5 +38,6 @@ public sealed interface Outcome {
         public static final String OUTPUT_LIMIT = "output_limit";
         public static final String WRITE_LIMIT = "write_limit";
         public static final String EFFECT_LIMIT = "effect_limit";
+        public static final String WORKFLOW_LIMIT = "workflow_limit";
     }
 }

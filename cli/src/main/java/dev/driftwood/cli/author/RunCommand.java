@@ -106,6 +106,7 @@ public final class RunCommand implements Callable<Integer> {
             case Effect.Refetch(var read) -> describe(read);
             case Effect.Look(var look) -> "look at " + look;
             case Effect.Fork(int tasks) -> "fork " + tasks + " tasks";
+            case Effect.Checkpoint _ -> "checkpoint";
             case Effect.List list -> "list " + list.prefix();
             case Effect.Write write -> "write " + write.key();
             case Effect.Append append -> "append " + append.key();

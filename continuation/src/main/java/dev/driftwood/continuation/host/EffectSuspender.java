@@ -51,6 +51,11 @@ final class EffectSuspender {
         performed = 0;
     }
 
+    void beginStep() {
+        performed = 0;
+        writtenBytes = 0;
+    }
+
     void countTasks(int effects) {
         requireMore(effects);
         performed += effects;

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.host;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.RandomSeed;
@@ -54,6 +55,12 @@ final class GuestEntropy {
      */
     void branch(int fork, int task) {
         seed = new RandomSeed(ByteString.copyFrom(keystream(fork, task).update(new byte[RandomSeed.BYTES])));
+    }
+
+    /** The clock never goes back. */
+    void renew(RandomSeed fresh, Instant time) {
+        seed = fresh;
+        sleep(Math.max(0, Instant.EPOCH.until(time).toNanos() - clockNanos));
     }
 
     long now() {

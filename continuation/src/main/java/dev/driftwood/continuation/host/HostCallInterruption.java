@@ -30,11 +30,11 @@ public abstract sealed class HostCallInterruption extends RuntimeException {
         }
     }
 
-    /** A task of a fork has its result. */
+    /** A task of a fork has its result, or a step of a workflow has been saved. */
     public static final class Return extends HostCallInterruption {
         private final Outcome outcome;
 
-        Return(Outcome.Returned outcome) {
+        Return(Outcome outcome) {
             super("returned");
             this.outcome = outcome;
         }

@@ -208,6 +208,17 @@ public final class HostState {
         stderr.free();
     }
 
+    /** What it prints goes on to the workflow's end, but each step has a log of its own. */
+    Outcome endingStep() {
+        return new Outcome.Succeeded("", stderr.text());
+    }
+
+    void beginStep(EffectAnswer.Resumed resumed) {
+        entropy.renew(resumed.seed(), resumed.time());
+        effects.beginStep();
+        stderr.free();
+    }
+
     Outcome.Returned returning(ByteString result) {
         return new Outcome.Returned(result, stdout.snapshot(), stderr.text());
     }

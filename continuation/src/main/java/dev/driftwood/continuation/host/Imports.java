@@ -26,6 +26,7 @@ public final class Imports {
         yielding(SDK + "append", "iiiii:i", SdkCalls::append);
         yielding(SDK + "delete", "iiI:i", SdkCalls::delete);
         yielding(SDK + "fork", "ii:i", ForkCalls::fork);
+        yielding(SDK + "checkpoint", "Iiii:i", CheckpointCalls::checkpoint);
         direct(SDK + "require_room", "Ii:", SdkCalls::requireRoom);
         direct(SDK + "take_results", "i:", ForkCalls::takeResults);
         direct(SDK + "return_from_task", "ii:", ForkCalls::returnFromTask);

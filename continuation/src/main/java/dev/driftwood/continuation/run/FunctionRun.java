@@ -95,6 +95,9 @@ final class FunctionRun {
             excusedNanos = 0;
         } else if (answer instanceof EffectAnswer.Joined joined) {
             charge(joined.cpu().toNanos());
+        } else if (answer instanceof EffectAnswer.Resumed) {
+            cpuNanos = 0;
+            excusedNanos = 0;
         }
         environment.deliver(asked, answer);
         return carryOn();

@@ -136,6 +136,10 @@ final class PausedContinuation implements Continuation {
             case EffectAnswer.Task task ->
                 effect instanceof Effect.Fork(int tasks) && task.index() >= 0 && task.index() < tasks;
             case EffectAnswer.Joined(var ended) -> effect instanceof Effect.Fork(int tasks) && ended.size() <= tasks;
+            case EffectAnswer.Saved _ -> effect instanceof Effect.Checkpoint;
+            case EffectAnswer.Resumed resumed ->
+                effect instanceof Effect.Checkpoint checkpoint
+                        && (resumed.isCancelled() || resumed.results().size() == checkpoint.arguments().size());
             case EffectAnswer.Written _ -> effect instanceof Effect.Mutation;
             case EffectAnswer.ConditionFailed _ ->
                 effect instanceof Effect.Delete

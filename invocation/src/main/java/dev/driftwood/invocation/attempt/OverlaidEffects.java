@@ -35,7 +35,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             case Effect.List list -> overlay.list(list, new Beneath(this, effect));
             case Effect.Mutation mutation -> write(mutation);
 
-            case Effect.Fork _, Effect.Look _, Effect.OpenRendition _ ->
+            case Effect.Checkpoint _, Effect.Fork _, Effect.Look _, Effect.OpenRendition _ ->
                 throw new IllegalArgumentException(effect + " is not about objects");
         };
         attempt.payForOverlay();

@@ -51,7 +51,7 @@ public record ExecutionLeg(
                 case Effect.Fork _ -> FORK;
                 case Effect.Look _ -> SHARED;
                 case Effect.List _ -> LIST;
-                case Effect.Write _, Effect.Append _ -> WRITE;
+                case Effect.Write _, Effect.Append _, Effect.Checkpoint _ -> WRITE;
                 case Effect.Delete _ -> DELETE;
             };
         }

@@ -42,7 +42,7 @@ public final class PhaseTimes {
             return switch (effect) {
                 case Effect.Read _, Effect.Refetch _ -> pulls ? PULL : DISK;
                 case Effect.Open _, Effect.Stat _, Effect.OpenRendition _, Effect.List _ -> LOOK_UP;
-                case Effect.Write _, Effect.Append _, Effect.Delete _ -> WRITE;
+                case Effect.Write _, Effect.Append _, Effect.Delete _, Effect.Checkpoint _ -> WRITE;
                 case Effect.Fork _ -> TASKS;
                 case Effect.Look _ -> HANDLER;
             };
