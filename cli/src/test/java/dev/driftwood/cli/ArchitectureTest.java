@@ -85,7 +85,7 @@ class ArchitectureTest {
     @Test
     void theEffectHandlerKnowsNoFeatureThatWrapsIt() {
         for (String core : List.of("attempt", "commit", "placement")) {
-            for (String feature : List.of("rendition", "trigger", "notice")) {
+            for (String feature : List.of("rendition", "trigger", "notice", "workflow")) {
                 forbid(packageOf("invocation." + core), packageOf("invocation." + feature));
             }
         }

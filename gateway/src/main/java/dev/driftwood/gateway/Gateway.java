@@ -17,6 +17,7 @@ import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.gateway.api.RevivalEndpoints;
 import dev.driftwood.gateway.api.ShardSurveys;
 import dev.driftwood.gateway.api.TriggerEndpoints;
+import dev.driftwood.gateway.api.WorkflowEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
@@ -41,6 +42,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.notice.NoticeService;
 import dev.driftwood.invocation.trigger.Trigger;
 import dev.driftwood.invocation.trigger.TriggerService;
+import dev.driftwood.invocation.workflow.WorkflowService;
 import dev.driftwood.net.tls.Tls;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
@@ -87,6 +89,7 @@ public final class Gateway implements AutoCloseable {
             InvocationService functions,
             TriggerService triggers,
             NoticeService notices,
+            WorkflowService workflows,
             AdmissionController admission,
             Supplier<Readiness> readiness,
             Supplier<String> scrapeMetrics) {}
@@ -119,6 +122,13 @@ public final class Gateway implements AutoCloseable {
                         new PresetEndpoints(renditions, node.functions().functions(), node.store()).endpoints(),
                         new ImgproxyEndpoints(renditions, settings.imgproxy(), node.store()).endpoints(),
                         renditions.endpoints(),
+                        new WorkflowEndpoints(
+                                        node.workflows(),
+                                        node.functions().invocations().newIds(),
+                                        node.functions().forwarder(),
+                                        settings.noticeHosts(),
+                                        surveys)
+                                .endpoints(),
                         new BucketEndpoints(node.store()).endpoints(),
                         new FunctionEndpoints(node.functions().functions()).endpoints(),
                         Stream.of(Trigger.Kind.values())

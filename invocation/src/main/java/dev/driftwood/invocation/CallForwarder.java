@@ -162,8 +162,9 @@ public final class CallForwarder {
     }
 
     static ForwardedCall pack(InvocationRequest request, Duration wait) {
-        return ForwardedCall.newBuilder()
-                .setId(request.id())
+        ForwardedCall.Builder call = ForwardedCall.newBuilder();
+        request.step().ifPresent(call::setStep);
+        return call.setId(request.id())
                 .setCode(request.callersGrants()
                         .applyTo(Code.newBuilder()
                                 .setFunction(request.function())
@@ -188,6 +189,7 @@ public final class CallForwarder {
                 call.getTraceparent(),
                 call.getAccount(),
                 new InvocationRequest.Handling(
-                        call.getIsBackground(), call.getWaitMillis() == 0, call.getNotifyUrl(), call.getHasFreshId()));
+                        call.getIsBackground(), call.getWaitMillis() == 0, call.getNotifyUrl(), call.getHasFreshId()),
+                Optional.of(call.getStep()).filter(_ -> call.hasStep()));
     }
 }

@@ -1,7 +1,10 @@
 package dev.driftwood.invocation;
 
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.RenditionOrder;
+import dev.driftwood.invocation.wire.WorkflowStep;
+import dev.driftwood.invocation.workflow.Steps;
 import java.util.Optional;
 
 /**
@@ -14,6 +17,7 @@ import java.util.Optional;
  * @param traceparent the caller's W3C trace context, or empty. It plays no part in recognising a resend
  * @param account the key whose share of the disks its record takes, or empty if it has no limit but the disks'
  * @param handling that of the send that is accepted counts. It plays no part in recognising a resend
+ * @param step present if it is one of a workflow
  */
 public record InvocationRequest(
         String id,
@@ -23,7 +27,9 @@ public record InvocationRequest(
         Optional<RenditionOrder> rendition,
         String traceparent,
         String account,
-        Handling handling) {
+        Handling handling,
+        Optional<WorkflowStep> step) {
+
     public static final int MAX_ID_LENGTH = 256;
     public static final int MAX_ARGUMENTS_BYTES = 64 * 1024;
 
@@ -48,8 +54,42 @@ public record InvocationRequest(
         this(id, function, arguments, callersGrants, rendition, traceparent, account, Handling.USUAL);
     }
 
+    public InvocationRequest(
+            String id,
+            String function,
+            String arguments,
+            Grants callersGrants,
+            Optional<RenditionOrder> rendition,
+            String traceparent,
+            String account,
+            Handling handling) {
+        this(id, function, arguments, callersGrants, rendition, traceparent, account, handling, Optional.empty());
+    }
+
     public InvocationRequest(String id, String function, String arguments, Grants callersGrants) {
         this(id, function, arguments, callersGrants, Optional.empty(), "", "");
+    }
+
+    /** The first step of the workflow that has this id, and is otherwise like this call. */
+    public InvocationRequest asWorkflow() {
+        WorkflowStep start = Steps.startOf(id);
+        return new InvocationRequest(
+                Steps.idOf(start),
+                function,
+                arguments,
+                callersGrants,
+                rendition,
+                traceparent,
+                account,
+                handling,
+                Optional.of(start));
+    }
+
+    /** The version that it must run, which may no longer be the newest. */
+    Optional<Code> code() {
+        return rendition
+                .map(RenditionOrder::getCode)
+                .or(() -> step.filter(WorkflowStep::hasCode).map(WorkflowStep::getCode));
     }
 
     /** Each rendition is computed under a fresh id. */

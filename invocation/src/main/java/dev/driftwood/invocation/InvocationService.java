@@ -62,6 +62,7 @@ import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.workflow.WorkflowFeature;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.net.transport.Transport;
@@ -237,7 +238,10 @@ public final class InvocationService implements AutoCloseable {
                 new AttemptCommitter(coordinator, store),
                 new Forks(tasks),
                 reuse,
-                new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store));
+                new WorkflowFeature(
+                        new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store),
+                        cluster.store(),
+                        InstantSource.system()));
         attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),

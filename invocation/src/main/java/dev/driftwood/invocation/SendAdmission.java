@@ -162,7 +162,7 @@ final class SendAdmission {
         long arrivedAtNanos = clock.nanos();
         Optional<Code> code;
         try {
-            code = request.rendition().map(RenditionOrder::getCode).or(() -> functions.resolve(request.function()));
+            code = request.code().or(() -> functions.resolve(request.function()));
         } catch (StoreException e) {
             return new WithoutFunction(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage(), place);
         }
@@ -189,6 +189,7 @@ final class SendAdmission {
     private Request describe(InvocationRequest request, Optional<Origin> origin, Code code) {
         Request.Builder described = Request.newBuilder();
         origin.ifPresent(described::setOrigin);
+        request.step().ifPresent(step -> described.setStep(step.toBuilder().clearCode()));
         request.rendition().map(RenditionOrder::getCapture).ifPresent(described::setCapture);
         long timeMillis = InstantSource.system().millis();
         return described

@@ -13,6 +13,7 @@ import dev.driftwood.gateway.notice.WebhookSender;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.notice.NoticeService;
 import dev.driftwood.invocation.trigger.TriggerService;
+import dev.driftwood.invocation.workflow.WorkflowService;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.tls.CertificateRevocations;
 import dev.driftwood.net.tls.Tls;
@@ -106,6 +107,14 @@ final class Node implements AutoCloseable {
                 config.functions().cores(),
                 meters));
 
+        var workflows = own(new WorkflowService(
+                config.functions(),
+                cluster,
+                functions.forwarder(),
+                key -> keys.permissionsOf(key).map(Permissions::grants),
+                InstantSource.system(),
+                MonotonicClock.SYSTEM));
+
         var webhooks = own(new WebhookSender(
                 config.gateway().noticeHosts(), config.gateway().credentials(), InstantSource.system()));
         var notices = own(new NoticeService(cluster, webhooks, InstantSource.system(), MonotonicClock.SYSTEM, meters));
@@ -119,6 +128,7 @@ final class Node implements AutoCloseable {
         store.start();
         triggers.start();
         notices.start();
+        workflows.start();
 
         own(health).start();
         var services = new Gateway.Services(
@@ -130,6 +140,7 @@ final class Node implements AutoCloseable {
                 functions,
                 triggers,
                 notices,
+                workflows,
                 admission,
                 health::readiness,
                 meters::scrape);

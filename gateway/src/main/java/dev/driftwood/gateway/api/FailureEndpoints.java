@@ -155,12 +155,12 @@ public record FailureEndpoints(
         return page.failures().stream().map(IndexedFailure::getNotice).toList();
     }
 
-    private static String idFor(Endpoint.Call call, String id) {
+    static String idFor(Endpoint.Call call, String id) {
         String prefix = call.caller().invocationPrefix();
         return id.startsWith(prefix) ? id.substring(prefix.length()) : id;
     }
 
-    private static FailureQuery queryOf(Endpoint.Call call) throws RequestFailure {
+    static FailureQuery queryOf(Endpoint.Call call) throws RequestFailure {
         RequestTarget target = call.request().target();
         var query = FailureQuery.newBuilder()
                 .setAccount(call.caller().account())

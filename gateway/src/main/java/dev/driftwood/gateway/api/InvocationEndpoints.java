@@ -92,12 +92,17 @@ public final class InvocationEndpoints {
                         .openTo(Audience.ANY_KEY));
     }
 
-    private Response invoke(Endpoint.Call call) throws IOException {
+    static @Nullable String keyOf(Endpoint.Call call) throws RequestFailure {
         String id = call.request().header("Idempotency-Key").orElse(null);
         if (id != null && !ID.matcher(id).matches()) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "An Idempotency-Key is 1 to " + InvocationRequest.MAX_ID_LENGTH + " printable ASCII characters.");
         }
+        return id;
+    }
+
+    private Response invoke(Endpoint.Call call) throws IOException {
+        String id = keyOf(call);
         try {
             String arguments = arguments(call);
             if (id == null) {
@@ -150,7 +155,12 @@ public final class InvocationEndpoints {
                 call.request().traceparent(),
                 caller.account(),
                 handling(call.request(), wait));
-        return switch (tryInvoke(request, wait)) {
+        return send(forwarder, request, wait);
+    }
+
+    static InvocationRecord send(CallForwarder forwarder, InvocationRequest request, Duration wait)
+            throws RequestFailure {
+        return switch (tryInvoke(forwarder, request, wait)) {
             case InvocationReply.Accepted(InvocationRecord record) -> record;
             case InvocationReply.Refused(InvocationReply.Reason reason, String message) ->
                 throw codeFor(reason).because(message);
@@ -160,7 +170,7 @@ public final class InvocationEndpoints {
         };
     }
 
-    private InvocationReply tryInvoke(InvocationRequest request, Duration wait) {
+    private static InvocationReply tryInvoke(CallForwarder forwarder, InvocationRequest request, Duration wait) {
         try {
             return forwarder.invoke(request, wait);
         } catch (RuntimeException e) {
@@ -183,7 +193,7 @@ public final class InvocationEndpoints {
     }
 
     /** Once the arguments are text, {@link Invocations} accounts for them. */
-    private static String arguments(Endpoint.Call call) throws IOException {
+    static String arguments(Endpoint.Call call) throws IOException {
         int maxBytes = InvocationRequest.MAX_ARGUMENTS_BYTES;
         try (var _ = call.admission().admitBody(call.request(), maxBytes, MEMORY_PER_BYTE)) {
             byte[] body = call.request().readAdmittedBody(maxBytes);
@@ -237,7 +247,7 @@ public final class InvocationEndpoints {
         return withoutRecord(id, failure);
     }
 
-    private static Response withoutRecord(@Nullable String id, RequestFailure failure) {
+    static Response withoutRecord(@Nullable String id, RequestFailure failure) {
         State state = failure.code() == ErrorCode.OUTCOME_UNKNOWN ? State.UNKNOWN : State.REFUSED;
         var body = InvocationBody.withoutRecord(id, state, Problem.of(failure));
         return failure.toResponse(Json.CONTENT_TYPE, Json.bytes(body));

@@ -24,11 +24,12 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
     /** Every node keeps every trigger in memory. */
     static final int MAX_BODY_BYTES = 8 << 10;
 
-    static final List<String> OF_A_TRIGGER =
-            List.of("prefix", "function", "arguments", "on", "suffixes", "existing", "rate", "notify", AS_WRITTEN);
+    static final List<String> OF_A_TRIGGER = List.of(
+            "prefix", "function", "arguments", "on", "suffixes", "existing", "rate", "notify", "workflow", AS_WRITTEN);
     static final List<String> OF_A_JOB =
-            List.of("prefix", "function", "arguments", "on", "suffixes", "rate", "notify", AS_WRITTEN);
-    private static final List<String> OF_A_CHANGE = List.of("function", "arguments", "rate", "notify", AS_WRITTEN);
+            List.of("prefix", "function", "arguments", "on", "suffixes", "rate", "notify", "workflow", AS_WRITTEN);
+    private static final List<String> OF_A_CHANGE =
+            List.of("function", "arguments", "rate", "notify", "workflow", AS_WRITTEN);
 
     /** A walk has a copy of the suffixes, and the whole must fit a slot of the catalog. */
     private static final int MAX_LIST_BYTES = 1024;
@@ -91,6 +92,7 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
         require(root, "function", JsonNode::isTextual, "a string");
         require(root, "arguments", JsonNode::isObject, "a JSON object");
         require(root, "notify", url -> url.isNull() || url.isTextual(), "a URL, or null");
+        require(root, "workflow", JsonNode::isBoolean, "true or false");
         require(root, "existing", JsonNode::isBoolean, "true or false");
         require(root, AS_WRITTEN, JsonNode::isBoolean, "true or false");
         require(
@@ -125,6 +127,9 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
         function().ifPresent(definition::setFunction);
         if (fields.has("arguments") || definition.getArguments().isEmpty()) {
             definition.setArguments(arguments());
+        }
+        if (fields.has("workflow")) {
+            definition.setIsWorkflow(fields.get("workflow").booleanValue());
         }
         if (fields.has("rate")) {
             definition.setRate(fields.get("rate").doubleValue());

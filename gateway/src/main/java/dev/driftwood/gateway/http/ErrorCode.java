@@ -61,6 +61,8 @@ public enum ErrorCode {
     NO_SUCH_UPLOAD(404, "NoSuchUpload"),
     NO_SUCH_VERSION(404, "NoSuchVersion"),
     NO_SUCH_WEBSITE(404, "NoSuchWebsiteConfiguration"),
+    NO_SUCH_WORKFLOW(404, "NoSuchWorkflow"),
+    NOT_RESUMABLE(409, "NotResumable"),
     OUTCOME_UNKNOWN(504, "OutcomeUnknown"),
     OVERLOADED(429, "Overloaded"),
     PRECONDITION_FAILED(412, "PreconditionFailed"),

@@ -22,6 +22,7 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
@@ -29,9 +30,11 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.commit.Change;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,6 +68,8 @@ public final class Attempt implements CommittingAttempt {
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
+    private List<Change> ownChanges = List.of();
+    private Ending ownEnding = Ending.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
     private boolean isRetry;
@@ -186,6 +191,8 @@ public final class Attempt implements CommittingAttempt {
                 .build();
         payForOverlay();
         journey.restart();
+        ownChanges = List.of();
+        ownEnding = Ending.getDefaultInstance();
         capture = CaptureProgress.getDefaultInstance();
         reused = false;
     }
@@ -493,8 +500,23 @@ public final class Attempt implements CommittingAttempt {
         return turns;
     }
 
+    /** Adds a write of the platform's own to the commit, and fields to the ending. The run must succeed without another effect. */
+    public void commitAlso(Change change, Ending fields) {
+        ownChanges = List.of(change);
+        ownEnding = fields;
+    }
+
+    public List<Change> ownChanges() {
+        return ownChanges;
+    }
+
+    /** The event that has led to it, if any has. */
+    Origin origin() {
+        return request.hasOrigin() ? request.getOrigin() : request.getStep().getOrigin();
+    }
+
     public Ending ending(Outcome outcome) {
-        Ending.Builder ending = Ending.newBuilder()
+        Ending.Builder ending = ownEnding.toBuilder()
                 .setLog(tail(outcome.stderr(), MAX_LOG_CHARS))
                 .addAllTrace(journey.trace())
                 .setCpuMicros(journey.cpuNanos() / 1000)

@@ -88,6 +88,6 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
             // The function chose its code, and must not be able to forge a line of the log with it.
             log.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
         }
-        return coordinator.commit(attempt, attempt.ending(outcome), ChangeSet.EMPTY);
+        return coordinator.commit(attempt, attempt.ending(outcome), ChangeSet.of(attempt.ownChanges()));
     }
 }

@@ -14,6 +14,7 @@ import java.net.URLConnection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Puts what an attempt has written into the store's terms. */
 final class ChangeSetBuilder {
@@ -23,12 +24,16 @@ final class ChangeSetBuilder {
     static ChangeSet of(Attempt attempt, List<KeyCommit> commits, StoreEffects store) {
         DeletionCheck check = DeletionCheck.of(attempt, commits);
         return new ChangeSet(
-                check.addTo(commits).stream()
-                        .flatMap(commit ->
-                                StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit, check)).stream())
+                Stream.concat(
+                                check.addTo(commits).stream()
+                                        .flatMap(
+                                                commit -> StoreEffects.nameOf(commit.key())
+                                                        .map(name -> changeOf(name, commit, check))
+                                                        .stream()),
+                                attempt.ownChanges().stream())
                         .toList(),
                 new AttemptInputs(attempt, commits, store),
-                attempt.request().getOrigin().getCausesList(),
+                attempt.origin().getCausesList(),
                 attempt.turns().holder(),
                 attempt.turns().inLine());
     }

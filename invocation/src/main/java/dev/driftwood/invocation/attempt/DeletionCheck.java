@@ -21,8 +21,8 @@ record DeletionCheck(String object, long version) {
 
     /** A run that found the object missing may still delete what was made from it. */
     static DeletionCheck of(Attempt attempt, List<KeyCommit> commits) {
-        Origin origin = attempt.request().getOrigin();
-        if (!attempt.request().hasOrigin() || origin.getIsDelete()) {
+        Origin origin = attempt.origin();
+        if (origin.getObject().isEmpty() || origin.getIsDelete()) {
             return NONE;
         }
         List<Content> writes =

@@ -164,7 +164,10 @@ public record EffectHandler(
         Request request = attempt.request();
         RunInputs inputs =
                 feature.inputs(attempt, attempt.inputs(attempt.workLed().isPresent()));
-        return turn(attempt, () -> function.start(inputs, Functions.limitsOf(request.getCode()), supervisor));
+        return turn(
+                attempt,
+                feature.resumption(attempt, function, supervisor)
+                        .orElse(() -> function.start(inputs, Functions.limitsOf(request.getCode()), supervisor)));
     }
 
     /** Runs guest code until its next step. */

@@ -273,7 +273,7 @@ record RunCommit(
     private static Map<ObjectName, WriteResult.Written> versionsOf(List<AppliedWrite> writes) {
         return writes.stream()
                 .collect(Collectors.toMap(
-                        write -> ObjectName.parse(write.getKey()),
+                        write -> ObjectName.ofStored(write.getKey()),
                         write -> new WriteResult.Written(write.getVersion(), write.getSize(), "")));
     }
 
@@ -354,7 +354,7 @@ record RunCommit(
         };
         return PlannedKey.newBuilder()
                 .setName(change.name().toString())
-                .setReport(report)
+                .setReport(change.name().bucket().equals(ObjectName.SYSTEM_BUCKET) ? PlannedKey.Report.NOTHING : report)
                 .build();
     }
 

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.workflow.WorkflowLedger;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.commit.ReceiptOrder;
@@ -100,7 +101,7 @@ final class CommitLedger {
             return verdict.build();
         }
         List<AppliedWrite> writes = end.getKeysList().stream()
-                .flatMap(key -> Stream.ofNullable(answer.writes().get(ObjectName.parse(key.getName())))
+                .flatMap(key -> Stream.ofNullable(answer.writes().get(ObjectName.ofStored(key.getName())))
                         .flatMap(written -> reported(key, written.version(), written.size())))
                 .toList();
         return verdict.mergeFrom(conclude(entry, end.getEnding(), writes)).build();
@@ -207,12 +208,12 @@ final class CommitLedger {
     }
 
     static ObjectName decidingKeyOf(CommitRound direct) {
-        return ObjectName.parse(direct.getKeys(direct.getDecidingKey()).getName());
+        return ObjectName.ofStored(direct.getKeys(direct.getDecidingKey()).getName());
     }
 
     static List<ObjectName> namesOf(CommitRound round) {
         return round.getKeysList().stream()
-                .map(key -> ObjectName.parse(key.getName()))
+                .map(key -> ObjectName.ofStored(key.getName()))
                 .toList();
     }
 
@@ -225,8 +226,11 @@ final class CommitLedger {
     }
 
     Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
-        Entry ended = entries.end(entry, ending, writes);
-        if (new TriggerDeliveries(table).end(entry, ended)) {
+        Entry ended = entries.end(
+                entry, ending.hasWait() ? ending.toBuilder().clearWait().build() : ending, writes);
+        if (entry.getRequest().hasStep()) {
+            WorkflowLedger.end(table, entry, ending);
+        } else if (new TriggerDeliveries(table).end(entry, ended)) {
             NoticeMachine.queue(table, ended);
         }
         return Verdict.newBuilder().setGranted(true).setEntry(ended).build();

@@ -19,7 +19,9 @@ import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.ClusterMap;
@@ -191,23 +193,28 @@ public final class HomeClient {
         long last = Long.MAX_VALUE;
         do {
             var first = new KeyHash(last + 1);
-            ModulesInUse answer = modulesInUseAt(first);
+            ModulesInUse answer = modulesInUseAt(first, HomeMachine.ID);
             if (answer.getLastFence() != fence) {
                 commit(first, Command.newBuilder().setFence(fence), Deadline.after(clock, CENSUS_PATIENCE));
-                answer = modulesInUseAt(first);
+                answer = modulesInUseAt(first, HomeMachine.ID);
             }
+            // A workflow takes a module over from a step that was accepted before the fence.
+            ModulesInUse ofWorkflows = modulesInUseAt(first, WorkflowMachine.ID);
             hashes.addAll(answer.getHashesList());
+            hashes.addAll(ofWorkflows.getHashesList());
             // A shard that has never split does not know its range, but then the map does.
-            last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
+            last = Math.min(
+                    Math.min(answer.getLastKeyHash(), ofWorkflows.getLastKeyHash()),
+                    map.rangeAround(first).last());
         } while (last < Long.MAX_VALUE);
         return hashes;
     }
 
-    private ModulesInUse modulesInUseAt(KeyHash home) throws HomeUnreachable {
+    private ModulesInUse modulesInUseAt(KeyHash home, MachineId machine) throws HomeUnreachable {
         try {
             return LedgerTable.parse(
                     ModulesInUse.parser(),
-                    groups.query(home, HomeMachine.ID, HomeMachine.MODULES_IN_USE, Deadline.after(CENSUS_PATIENCE)));
+                    groups.query(home, machine, HomeMachine.MODULES_IN_USE, Deadline.after(CENSUS_PATIENCE)));
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }

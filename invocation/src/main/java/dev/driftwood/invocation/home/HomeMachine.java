@@ -31,7 +31,7 @@ import java.util.Optional;
 public class HomeMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(3);
     static final ByteString COUNTERS = ByteString.fromHex("fb");
-    static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
+    public static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
 
     private static final byte ROUND = (byte) 0xfd;
     private static final int ROUND_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;

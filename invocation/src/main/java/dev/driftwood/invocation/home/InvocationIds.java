@@ -25,7 +25,11 @@ public final class InvocationIds {
 
     /** An id whose home is with the object named {@code BUCKET/KEY}. */
     public static String routed(String unique, String object) {
-        return unique + "@" + HexFormat.of().toHexDigits(KeyHash.of(object).value());
+        return routed(unique, KeyHash.of(object));
+    }
+
+    public static String routed(String unique, KeyHash home) {
+        return unique + "@" + HexFormat.of().toHexDigits(home.value());
     }
 
     public static boolean isAtHome(String id, String object) {

@@ -8,6 +8,7 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.workflow.WorkflowLedger;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
 import java.util.Optional;
@@ -40,6 +41,7 @@ final class InvocationLedger {
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
 
+    private final Table table;
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
     private final TriggerDeliveries deliveries;
@@ -50,6 +52,7 @@ final class InvocationLedger {
     private final OlderFailures olderFailures;
 
     InvocationLedger(Table table, ApplyContext context) {
+        this.table = table;
         this.context = context;
         entries = new LedgerTable.Editor(table);
         deliveries = new TriggerDeliveries(table);
@@ -139,8 +142,11 @@ final class InvocationLedger {
         if (known.isEmpty() && isStale(accept.getStamp())) {
             return Verdict.newBuilder().setIsStale(true).build();
         }
-        if (known.isEmpty() && !deliveries.begin(request)) {
-            return DENIED;
+        if (known.isEmpty()) {
+            if (!WorkflowLedger.awaits(table, request) || !deliveries.begin(request)) {
+                return DENIED;
+            }
+            WorkflowLedger.begin(table, request);
         }
         earlyRuns.forget(request.getId());
         Entry entry = known.orElseGet(() -> lostDeliveries.endIfActedOn(entries.add(Entry.newBuilder()

@@ -394,7 +394,7 @@ public class LedgerTable {
                 ByteBuffer.allocate(9).put((byte) kind).putLong(sequence).flip());
     }
 
-    static ByteString number(long value) {
+    public static ByteString number(long value) {
         return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(value).flip());
     }
 }

@@ -180,7 +180,7 @@ public final class LostWriteAudit implements PeriodicTask.Round {
     private Entry audit(Entry entry) throws HomeUnreachable {
         List<AppliedWrite> lost = doubtfulWritesOf(entry)
                 .filter(write ->
-                        shards.isLostInARevival(ObjectName.parse(write.getKey()), write.getVersion(), deadline()))
+                        shards.isLostInARevival(ObjectName.ofStored(write.getKey()), write.getVersion(), deadline()))
                 .toList();
         if (lost.isEmpty()) {
             return entry;

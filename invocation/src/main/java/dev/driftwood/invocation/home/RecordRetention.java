@@ -28,6 +28,11 @@ public record RecordRetention(Duration length) {
         }
     }
 
+    /** By then a record is gone, unless its home has been down. */
+    public Duration longest() {
+        return period().multipliedBy(periodsKept() + SPARE_PERIODS);
+    }
+
     Duration period() {
         return Duration.ofMillis(
                 Math.clamp(length.toMillis() / MOST_PERIODS, SHORTEST_PERIOD.toMillis(), LONGEST_PERIOD.toMillis()));

@@ -107,7 +107,7 @@ public final class PrefixSharing implements SharedRunListener {
 
     /** Whether one more such invocation would most likely take over another's computing. */
     public boolean covers(Request request) {
-        if (!isOn || request.hasCapture()) {
+        if (!isOn || request.hasCapture() || request.hasStep()) {
             return false;
         }
         var search = new Search(request);
@@ -122,7 +122,7 @@ public final class PrefixSharing implements SharedRunListener {
      */
     public Step start(Attempt attempt, boolean mayLead, Runner runner) throws InterruptedException {
         // A rendition has one owner, which computes it once, and must see its own version of the source.
-        if (!isOn || attempt.request().hasCapture()) {
+        if (!isOn || attempt.request().hasCapture() || attempt.request().hasStep()) {
             return runner.afresh().get();
         }
         long lastLeader = table.lastLeader();

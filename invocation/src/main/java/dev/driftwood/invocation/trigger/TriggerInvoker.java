@@ -84,7 +84,10 @@ record TriggerInvoker(
                 "",
                 trigger.accessKey().orElse(""),
                 new InvocationRequest.Handling(true, false, trigger.definition().getNotify(), false));
-        return switch (invocations.invoke(request, Optional.of(trigger.originOf(event)), WAIT)) {
+        return switch (invocations.invoke(
+                trigger.definition().getIsWorkflow() ? request.asWorkflow() : request,
+                Optional.of(trigger.originOf(event)),
+                WAIT)) {
             case InvocationReply.Accepted _ -> Result.TAKEN;
             case InvocationReply.Unknown _ -> Result.UNKNOWN;
             case InvocationReply.Refused(var reason, var _) ->

@@ -48,9 +48,11 @@ final class InputVersions {
         return inputs;
     }
 
-    /** An append replaces nothing. */
+    /** An append replaces nothing, and the system's own objects have no rival writers. */
     void noteIn(ObjectName output, Write.Builder write) {
-        if ((wire.getIsUnlisted() || !stamps.isEmpty()) && (write.hasPut() || write.hasDelete())) {
+        if ((wire.getIsUnlisted() || !stamps.isEmpty())
+                && !output.bucket().equals(ObjectName.SYSTEM_BUCKET)
+                && (write.hasPut() || write.hasDelete())) {
             write.setMadeFrom(wire.toBuilder().setClearedThrough(inputs.versionBeforeReading(output)));
         }
     }

@@ -1,0 +1,174 @@
+package dev.driftwood.invocation.workflow;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.InvalidContinuationException;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RandomSeed;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.EffectAnswerer;
+import dev.driftwood.invocation.attempt.Feature;
+import dev.driftwood.invocation.attempt.PermanentFailureException;
+import dev.driftwood.invocation.attempt.ReadBuffer;
+import dev.driftwood.invocation.attempt.StoreEffects;
+import dev.driftwood.invocation.attempt.SupersededException;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.WorkflowStep;
+import dev.driftwood.invocation.wire.WorkflowWait;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.StoreException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Has a step start from its member's saved continuation, and makes the next one a write of that step. Any other call meets only a check. */
+public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource clock) implements Feature {
+    /** In a state's metadata: how many checkpoints its member had made with it. */
+    private static final String CHECKPOINTS = "checkpoints";
+
+    @Override
+    public RunInputs inputs(Attempt attempt, RunInputs usual) {
+        return inner.inputs(attempt, usual);
+    }
+
+    @Override
+    public Optional<Supplier<Step>> resumption(Attempt attempt, LoadedFunction function, RunSupervisor supervisor) {
+        WorkflowStep step = attempt.request().getStep();
+        if (step.getCheckpoints() == 0) {
+            return Optional.empty();
+        }
+        ObjectName name = Steps.stateOf(step);
+        // A late attempt finds a later state, or none. It can commit nothing, not even this failure.
+        Optional<ObjectVersion> saved = store.open(name, StoreEffects.patience(0))
+                .filter(found -> String.valueOf(step.getCheckpoints())
+                        .equals(found.metadata().user().get(CHECKPOINTS)));
+        if (saved.isEmpty()) {
+            return Optional.of(() -> lost("it is not in the store"));
+        }
+        long size = saved.get().size();
+        if (!supervisor.tryReserve(RunSupervisor.HEAP_WEIGHT * size)) {
+            return Optional.of(() -> Step.Abandoned.OUT_OF_BUDGET);
+        }
+        ByteBuffer bytes = ByteBuffer.allocate((int) size);
+        store.read(name, saved.get().version(), 0, bytes, StoreEffects.patience(size));
+        var answer = new EffectAnswer.Resumed(
+                clock.instant(),
+                RandomSeed.random(),
+                step.getIsCancelled(),
+                ChildReports.parse(attempt.request().getArguments()));
+        // The encoded form is let go as soon as it is restored, though the turn may last for seconds.
+        var encoded = new ArrayDeque<>(List.of(MemorySegment.ofBuffer(bytes.flip())));
+        return Optional.of(() -> {
+            Step restored;
+            try {
+                restored = function.restore(encoded.remove(), supervisor);
+            } catch (InvalidContinuationException e) {
+                restored = lost(String.valueOf(e.getMessage()));
+            }
+            supervisor.release(RunSupervisor.HEAP_WEIGHT * size);
+            return restored instanceof Step.Yielded paused ? paused.rest().resume(answer) : restored;
+        });
+    }
+
+    @Override
+    public EffectAnswerer effects(Attempt attempt, EffectAnswerer objects) {
+        return new Checkpoints(this, attempt, inner.effects(attempt, objects));
+    }
+
+    @Override
+    public void ended(Attempt attempt, Outcome outcome) throws PermanentFailureException {
+        inner.ended(attempt, outcome);
+        WorkflowStep step = attempt.request().getStep();
+        if (step.getCheckpoints() > 0
+                && outcome instanceof Outcome.Succeeded
+                && attempt.ownChanges().isEmpty()) {
+            attempt.commitAlso(
+                    new Change(Steps.stateOf(step), Optional.empty(), new KeyEdit.Delete(), 0),
+                    Ending.getDefaultInstance());
+        }
+    }
+
+    private static Step lost(String why) {
+        return new Step.Finished(
+                new Outcome.Failed("state_lost", "its saved state cannot be resumed: " + why, ""),
+                new ResourceUsage(Duration.ZERO, 0, 0, List.of()));
+    }
+
+    private void save(Attempt attempt, Effect.Checkpoint checkpoint, Continuation rest)
+            throws PermanentFailureException, SupersededException {
+        WorkflowStep step = Steps.of(attempt.request());
+        ObjectName name = Steps.stateOf(step);
+        int size = rest.encodedBytes();
+        if (size > WorkflowLimits.MAX_STATE_BYTES) {
+            throw new PermanentFailureException(
+                    WorkflowLimits.fault("its state takes " + size + " bytes, and a checkpoint can save "
+                            + WorkflowLimits.MAX_STATE_BYTES + "; write large values to objects, and free them"));
+        } else if (!attempt.lodger()
+                .map(lease -> lease.tryReserve((long) RunSupervisor.HEAP_WEIGHT * size))
+                .orElse(true)) {
+            throw new SupersededException("this node has no memory for its state");
+        }
+        var state = new KeyEdit.Put(
+                List.of(new ContentPiece.Bytes(UnsafeByteOperations.unsafeWrap(rest.encode()))),
+                Metadata.NONE.with(Map.of(CHECKPOINTS, String.valueOf(step.getCheckpoints() + 1))));
+        WorkflowWait.Builder wait = WorkflowWait.newBuilder()
+                .setUntilMillis(clock.millis() + checkpoint.sleep().toMillis())
+                .setFunction(checkpoint.function())
+                .addAllArguments(checkpoint.arguments());
+        attempt.commitAlso(
+                new Change(name, Optional.empty(), state, 0),
+                Ending.newBuilder().setWait(wait).build());
+    }
+
+    private record Checkpoints(WorkflowFeature feature, Attempt attempt, EffectAnswerer inner)
+            implements EffectAnswerer {
+        @Override
+        public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+                throws PermanentFailureException, SupersededException {
+            if (!(effect instanceof Effect.Checkpoint checkpoint)) {
+                return performAfterAnyWait(effect, rest, buffer);
+            } else if (!attempt.request().hasStep()) {
+                return Effect.Checkpoint.OUTSIDE_A_WORKFLOW;
+            }
+            feature.save(attempt, checkpoint, rest);
+            return new EffectAnswer.Saved();
+        }
+
+        /** A version that was opened before a checkpoint would be just as gone for any other attempt. */
+        private EffectAnswer performAfterAnyWait(Effect effect, Continuation rest, ReadBuffer buffer)
+                throws PermanentFailureException, SupersededException {
+            try {
+                return inner.perform(effect, rest, buffer);
+            } catch (StoreException.VersionGone gone) {
+                if (attempt.request().getStep().getCheckpoints() == 0) {
+                    throw gone;
+                }
+                return new EffectAnswer.Rejected(gone.getMessage() + "; open the object again after a checkpoint");
+            }
+        }
+
+        @Override
+        public boolean isPlaced(Effect effect) {
+            return inner.isPlaced(effect);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.driftwood.invocation.workflow;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Workflow;
+import dev.driftwood.invocation.wire.WorkflowMember;
+import dev.driftwood.invocation.wire.WorkflowWait;
+import java.time.Duration;
+import java.util.Optional;
+
+/** What one workflow may use, beside the limits of each step and those of an {@link Effect.Checkpoint}. */
+final class WorkflowLimits {
+    static final int MAX_STEPS_OF_A_MEMBER = 100_000;
+    static final int MAX_CHILDREN = 10_000;
+    static final int MAX_DEPTH = 8;
+    static final Duration MAX_AGE = Duration.ofDays(30);
+    static final int MAX_STATE_BYTES = 32 << 20;
+
+    /** Of the children of one call, as JSON. They are the arguments of their parent's next step. */
+    static final int MAX_REPORT_BYTES = 256 << 10;
+
+    /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
+    static final int MAX_RETRIES_OF_A_STEP = 6;
+
+    private WorkflowLimits() {}
+
+    /** For a member whose checkpoint has been counted. */
+    static Optional<Fault> passedBy(Workflow workflow, WorkflowMember member, WorkflowWait wait) {
+        if (member.getSteps() >= MAX_STEPS_OF_A_MEMBER) {
+            return Optional.of(fault("it takes more than " + MAX_STEPS_OF_A_MEMBER + " steps"));
+        } else if (workflow.getChildren() + wait.getArgumentsCount() > MAX_CHILDREN) {
+            return Optional.of(fault("its workflow has more than " + MAX_CHILDREN + " children in all"));
+        } else if (wait.getArgumentsCount() > 0 && member.getDepth() == MAX_DEPTH) {
+            return Optional.of(fault("its calls nest more than " + MAX_DEPTH + " deep"));
+        } else if (wait.getUntilMillis() - workflow.getRequest().getTimeMillis() > MAX_AGE.toMillis()) {
+            return Optional.of(fault("it would last for more than " + MAX_AGE.toDays() + " days"));
+        }
+        return Optional.empty();
+    }
+
+    static Fault fault(String message) {
+        return Fault.newBuilder()
+                .setCode(Outcome.Failed.WORKFLOW_LIMIT)
+                .setMessage(message)
+                .setOfFunction(true)
+                .build();
+    }
+}
