@@ -41,4 +41,4 @@ We had expected to delete at least one. Runs of one build on one machine differ 
 and `outputs` was a little faster without it. Deduplication matters more than its row shows, since that lab has twice the uplink for each core that the reference lab has.
 
 The uses that are kept are all one class now, `RequestCoalescer`. With the batching of writes and the deduplication, that is 263 lines where there were 387,
-with the same 5 constants. `TrustedLookUps` had already gone with [the catalog](../docs/catalog.md).
+with the same 5 constants. `TrustedLookUps` had already gone with [the catalog](../docs/architecture.md#the-catalog).

@@ -21,6 +21,6 @@ The load of 140 clients a second was not tried on the code before.
 
 - **The pile-up after an outage.** The default load needs over half of these cores when warm, and all of them when cold. So the clients of a long outage keep them full for longer than the minute that is excused, and a command takes about a second.
   Calls of several shared keys then fail if they lose a run or two. In seeds 27001 and 28010, four fifths of all failures, excused ones included, had been accepted without a step of their commits.
-- **The catalog.** In `power_loss_without_some`, the map's group and over two thirds of the shards can wait for witnesses. Calls to the other shards then get 503, as [documented](../docs/catalog.md#what-an-outage-does).
+- **The catalog.** In `power_loss_without_some`, the map's group and over two thirds of the shards can wait for witnesses. Calls to the other shards then get 503, as [documented](../docs/architecture.md#the-catalog).
   The checker does not excuse that, so such a seed breaks ISOLATED on any cores. All 51 refusals that we read of seed 27001 were these.
 - **Not explained.** A program that takes the lock `NAME.lock/` sometimes conflicts at the key `NAME.lock`, and runs again.

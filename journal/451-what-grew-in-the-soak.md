@@ -21,7 +21,7 @@ Every three minutes we took each node's native memory tracking and mappings, and
   from the middle third to the last it grew by 0.2% and 0.9%, and by 1.5% on the node whose heap had not reached its limit.
 - **The logs' indexes** rose for twenty minutes, to 73,000 records, and fell to between 55,000 and 58,000 once the logs were trimmed. Ratis's shared names of entries were still rising towards that number.
 - **Trimming the C library's heap** on one node kept it about 18 MiB smaller, which is not worth an option.
-- **Some small tables were still filling:** the console's counts, the limits for each version, and a cache that is bounded by weight. The first two have their bounds in [bounds.md](../docs/bounds.md).
+- **Some small tables were still filling:** the console's counts, the limits for each version, and a cache that is bounded by weight. The first two have their bounds in [bounds.md](../docs/placement.md#memory).
 - **One thing had no bound:** [a configuration for each election](450-each-election-left-a-configuration-in-memory.md).
 
 ## Fix

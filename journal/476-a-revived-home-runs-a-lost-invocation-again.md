@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The operator's page](../docs/operations.md#when-two-of-three-disks-are-lost) admitted it. Two of a home's three disks are lost, the survivor had not heard of an invocation, and
+[The operator's page](../docs/recovery.md#when-two-of-three-disks-are-lost) admitted it. Two of a home's three disks are lost, the survivor had not heard of an invocation, and
 the shard is revived. A resend of that id is then a new invocation, and repeats the writes that the first made in other shards.
 
 ## Cause

@@ -33,7 +33,7 @@ These stay, because without them the check would be wrong:
 - **A newcomer counts among a shard's nodes.** It may be a fourth voter before the map says so, and four need three.
 - **A `failed` invocation has status 500.** That is the definite failure of the first promise, and FINISHED and PROGRESS judge it.
 - **An event's wait on busy nodes is not timed.** We did time it at first. Seed 10003 then showed one shard's queue running in order and a minute behind, on saturated cores, which is what [triggers.md](../docs/triggers.md) says of background work.
-- **The audit asks again after a 404,** since a send without a reply [can be accepted later](../docs/promises.md#where-the-promises-stop). **The best-fitting rival is taken** only where no reply says which won. **A failed look-up counts in its own stretch,** since the invocation may have ended unseen before.
+- **The audit asks again after a 404,** since a send without a reply [can be accepted later](../docs/limits.md#what-the-design-cannot-do). **The best-fitting rival is taken** only where no reply says which won. **A failed look-up counts in its own stretch,** since the invocation may have ended unseen before.
 
 These stay for lack of time, and can hide a bug: a partly cut node counts as away; listings, large uploads and stalling downloads are not timed; 404s, 412s and listings are not compared with one another; a heap may grow by a quarter in a long outage; and `chaos record` does not see the map.
 

@@ -10,7 +10,7 @@ Faults were aimed at no state but a split, every node always came back, and no c
 
 ## Fix
 
-There are eight new [faults](../docs/promises.md#the-faults), and the traffic `races`. A seed under 10,000 leaves both out by default, so the journal's seeds deal the same faults to the same victims.
+There are eight new [faults](../docs/promises.md), and the traffic `races`. A seed under 10,000 leaves both out by default, so the journal's seeds deal the same faults to the same victims.
 
 After the audit the nodes are killed. Each voter's state is brought up to a common entry from its own log, and ALIKE compares their rows, their entries, and the voters in their logs with the map's.
 That sees a state that had diverged when it was last saved, and not one that diverged only in memory since.

@@ -20,7 +20,7 @@ A request for a term says where the asker's log ends, and is refused if that is 
 
 ## Cost
 
-A field in `BarrierRequest`. Two old replicas that reach only each other still serve the old data, as [the operator is told](../docs/operations.md#when-two-of-three-disks-are-lost).
+A field in `BarrierRequest`. Two old replicas that reach only each other still serve the old data, as [the operator is told](../docs/recovery.md#when-two-of-three-disks-are-lost).
 
 ## What was tried against it
 

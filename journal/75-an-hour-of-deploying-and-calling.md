@@ -2,7 +2,7 @@
 
 ## The problem
 
-Reading the code gives [a list of bounds](../docs/bounds.md), but not whether the list is complete. `./driftwood bench soak` keeps a cluster
+Reading the code gives [a list of bounds](../docs/placement.md#memory), but not whether the list is complete. `./driftwood bench soak` keeps a cluster
 changing for an hour, and fails if a node's use of anything is more than 10% higher in the last third than in the middle one. That limit was
 set before the first run. The functions are replaced all the time, because a node that leaks with each *version* would level off under a fixed set.
 

@@ -10,7 +10,7 @@ while the two or three groups that needed it timed out.
 ## The choice
 
 A node is *starved* if it is swamped while its process gets under 0.4 of a core. A busy node never meets that test, so the steps below, which would be far too
-harsh for one, do not touch it. [The reference](../docs/load.md#a-node-that-falls-behind-its-peers) lists them. They serve one purpose: the little CPU that is left goes to the commits
+harsh for one, do not touch it. [The reference](../docs/load.md#the-table-of-peers) lists them. They serve one purpose: the little CPU that is left goes to the commits
 that end invocations which were already accepted.
 
 | Step | What had been seen |

@@ -17,7 +17,7 @@ catalog revision in every write, and we did not build it. Putting the bucket bac
 
     ./driftwood chaos outage --lose shard --minutes 17 --rate 250 --seed 134 --storage 6 --compute 0 --restarts 0 --no-repairs
 
-We counted the records of Ratis's log index in a histogram of each survivor's heap. They grow until each replica has [the tail that it keeps](../docs/bounds.md), outage or not. Earlier runs
+We counted the records of Ratis's log index in a histogram of each survivor's heap. They grow until each replica has [the tail that it keeps](../docs/placement.md#memory), outage or not. Earlier runs
 had too little load for each shard to get there.
 
 | Minutes into the outage | 0 | 3 | 6 | 9 | 12 | 13 | 15 | 16 |

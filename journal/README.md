@@ -344,3 +344,5 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [3340](3340-upgrading-from-v47.md) | Upgrading from V47 | |
 | [3800](3800-where-the-time-goes.md) | Where the time goes on separate machines | |
 | [3801](3801-where-the-time-goes-on-240-machines.md) | Where the time goes on 240 machines | |
+| [4130](4130-the-changelog-before-it-was-shortened.md) | The changelog of 0.3.0, before it was shortened | |
+| [4131](4131-the-design-pages-before-they-were-shortened.md) | The design pages, before they were shortened | |

@@ -76,7 +76,7 @@ class DocumentsTest {
     }
 
     private static List<String> titlesIn(String page) {
-        return found("(?m)^- \\*\\*(.+?)[.,:]?\\*\\*", Folders.read(ROOT.resolve(page)))
+        return found("(?m)^[-|] \\*\\*(.+?)[.,:]?\\*\\*", Folders.read(ROOT.resolve(page)))
                 .toList();
     }
 

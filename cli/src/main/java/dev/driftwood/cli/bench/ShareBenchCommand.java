@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "share",
         header = "One node with its true share: 450,000 objects and a day of invocation records. Needs root.",
-        description = {"Takes about 25 minutes on four cores, and 8 GiB of disk. See docs/store.md.", ""},
+        description = {"Takes about 25 minutes on four cores, and 8 GiB of disk. See docs/benchmarks.md.", ""},
         sortOptions = false,
         abbreviateSynopsis = true)
 public final class ShareBenchCommand implements Runnable {

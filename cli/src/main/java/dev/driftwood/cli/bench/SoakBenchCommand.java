@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "soak",
         header = "Deploy and call many functions for an hour, and fail if any node keeps growing. Needs root.",
-        description = {"Runs on three nodes of 8 cores and 3 GiB. See docs/bounds.md.", ""},
+        description = {"Runs on three nodes of 8 cores and 3 GiB. See docs/benchmarks.md.", ""},
         sortOptions = false,
         abbreviateSynopsis = true,
         footer = {"", "Example:", "  ./driftwood bench soak --json results/soak.json"})

@@ -40,7 +40,7 @@ final class ForkDetector {
         Claim claim = awaited.get(own.getIndex());
         if (claim != null && claim.history != own.getHistory()) {
             throw FatalError.stop(
-                    "%s has forked: up to entry %d, this node and %s have applied different entries. See docs/operations.md"
+                    "%s has forked: up to entry %d, this node and %s have applied different entries. See docs/recovery.md"
                             .formatted(state.context().group(), own.getIndex(), claim.leader),
                     null);
         }
