@@ -1,5 +1,7 @@
 # The starting design: WebAssembly, Ratis and a store of our own
 
+> Decision, [continuations](areas/continuations.md). Which engine, which consensus library, whose store? WebAssembly on two engines, Apache Ratis, and our own.
+
 ## The problem
 
 A client asks for a thumbnail, a preview or a transcode of an object of 2 to 60 MiB, and waits. The target is 40,000 such

@@ -1,5 +1,7 @@
 # One launcher, and plain jars
 
+> Decision, [testing](areas/testing.md). How does one command build and run everything? A launcher that installs what is missing, and plain jars.
+
 **Problem.** A newcomer has a JDK and a package manager, and should need one command. The default `java` is often not 25.
 Nodes run for hours from a checkout that is being rebuilt.
 

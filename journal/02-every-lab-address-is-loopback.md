@@ -1,5 +1,7 @@
 # Every node of the lab has loopback addresses of its own
 
+> Decision, [testing](areas/testing.md). How do many test clusters share a host? Each node has loopback addresses of its own.
+
 ## The problem
 
 Fault tests run many clusters at once, kill a node and start it again much later, and cut nodes off. `up` must work

@@ -1,5 +1,7 @@
 # A planner places replicas, and the map lists them
 
+> Decision, [replication](areas/replication.md). Hashing, or a planner, to place replicas? A planner. Hashing left the fullest node with twice the mean.
+
 ## The problem
 
 A consensus group costs memory, threads and heartbeats, so a node can afford only 10 to 20 replicas. With so few, chance

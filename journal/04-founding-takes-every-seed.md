@@ -1,5 +1,7 @@
 # Founding takes every seed
 
+> Decision, [replication](areas/replication.md). How is a second cluster never founded by mistake? Every seed must agree. Superseded by [1545](1545-a-cluster-is-founded-only-on-request.md).
+
 ## The problem
 
 A node is given only its address, a few seeds and the secret. A new machine and a seed that lost its disk then look the

@@ -1,5 +1,7 @@
 # One history at home, and no clock in it
 
+> Decision, [invocations](areas/invocations.md). How does a write happen once, when any node may die? One shard keeps one history, with no clock in it. Superseded by [1520](1520-an-invocation-commits-all-or-nothing.md).
+
 **Problem.** A node can die between a write and the resume, and nobody can tell a dead attempt from a paused one. Each
 write must still apply once, and a failure must list exactly what was applied.
 

@@ -1,5 +1,7 @@
 # Uploads wait on disk, and the log retires them by its own clock
 
+> Decision, [store](areas/store.md). How does an upload survive slow holders and a paused client? It waits on disk, and expires by the shard's own clock.
+
 ## The problem
 
 A file is synced on a majority before the version that names it commits. Three things can go wrong in between. One holder

@@ -1,5 +1,7 @@
 # Every read is checked, by copying and not by mapping
 
+> Decision, [store](areas/store.md). Can every read be checked? Yes, for 0.2 s of CPU a GB.
+
 ## The problem
 
 Reads should be checksummed, and reach 70% of nginx, which never looks at the bytes: it has the kernel send them.

@@ -1,5 +1,7 @@
 # A paused function is a host call that can be repeated
 
+> Decision, [continuations](areas/continuations.md). How is a paused function captured? As a host call that can be made again, so the host has no state to save.
+
 ## The problem
 
 A function must stop at any read or write, become bytes, and carry on in another process, and its author annotates

@@ -1,5 +1,7 @@
 # What does not travel
 
+> Decision, [continuations](areas/continuations.md). How does a continuation stay small? Unchanged pages, freed blocks and the bytes of objects stay behind.
+
 ## The problem
 
 A function that decodes six 10 MiB photos in turn must carry under 512 KiB at each open. Its memory is full of things

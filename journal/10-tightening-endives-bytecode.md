@@ -1,5 +1,7 @@
 # Tightening Endive's bytecode, and staying with C2
 
+> Decision, [continuations](areas/continuations.md). How fast can WebAssembly run on the JVM? About twice the native time, once its bytecode is rewritten.
+
 ## The problem
 
 A thumbnail should cost at most twice its native CPU time. Endive compiles every load, store, comparison and global to

@@ -1,5 +1,7 @@
 # A hedge is background work
 
+> Decision, [load](areas/load.md). Should a slow attempt get a rival? Only when the cluster is not busy. It saves few calls.
+
 **Problem.** [Entry 36](36-a-second-attempt-before-home-asks.md) started a second attempt only for one that was silent. An attempt that waits for a stalled disk is not silent, so
 it waited for as long as the stall lasted.
 

@@ -1,5 +1,7 @@
 # A node starts slowly
 
+> Decision, [load](areas/load.md). What keeps a restarted node from answering late? A limit on open calls that keeps doubling, far more than a warm-up.
+
 ## The problem
 
 A node that has just started runs in the interpreter, and is many times slower than its forecasts say. It accepted seconds of work before any queue showed, and to its peers it looked like

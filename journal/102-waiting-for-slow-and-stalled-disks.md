@@ -1,5 +1,7 @@
 # Waiting for slow and stalled disks
 
+> Decision, [store](areas/store.md). What else went wrong at slow or stalled disks? Calls were admitted with too little slack, downloads all crawled, and pulls gave up and ran again.
+
 [Entry 99](99-a-disk-books-its-reads.md) left its figure short of the aim, and three kinds of load untried. All runs here use one corpus of 100 objects, from seed 7.
 
 ## Where the other bytes went

@@ -1,5 +1,7 @@
 # The SDK could not create objects from the version that it had opened
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of [entry 658](658-reads-of-tasks-and-of-the-sdk-lost-updates.md) had a function cut a log into new objects, each with the condition of absence, while a client rewrote the log. All 8 calls failed as `conflict`. So did

@@ -1,5 +1,7 @@
 # An object beside a folder of its name could not be replaced by a rename
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of [entry 662](662-a-file-took-the-name-of-a-folder.md) had a program save `photo/small`, and then rename a file onto the existing object `photo`. That gave `EISDIR`. It had worked before that fix.

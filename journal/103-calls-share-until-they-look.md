@@ -1,5 +1,7 @@
 # Calls share their computing until they look at something that differs
 
+> Decision, [load](areas/load.md). Can calls with different outputs share their computing? Yes, until the function looks at an argument that differs.
+
 ## The problem
 
 Calls shared their computing only if their arguments were the same text. Callers who want one thumbnail of a viral photo usually

@@ -1,5 +1,7 @@
 # A revival chose its survivor by name
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester suspected it by reading, and the author's tests then lost a saved write that a running node still had.

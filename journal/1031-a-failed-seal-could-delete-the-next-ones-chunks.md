@@ -1,5 +1,7 @@
 # A failed seal could delete the next one's chunks
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester suspected it by reading. No run has shown a bad file.

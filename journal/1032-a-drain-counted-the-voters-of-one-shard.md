@@ -1,5 +1,7 @@
 # A drain counted the voters of one shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester suspected it by reading, and the author's test showed a drain of one node in three being accepted.

@@ -1,5 +1,7 @@
 # The status said "settled" while a compute node held replicas
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools made one of three storage nodes a compute node. It kept a third of every shard, and the status said that all was well.

@@ -1,5 +1,7 @@
 # A former storage node waited for its old witnesses
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools made a storage node a compute node, replaced two of its peers, and made it a storage node again. It waited for ever, and moves to it kept failing.

@@ -1,5 +1,7 @@
 # A missing list of revocations was made anew, and empty
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester found it by reading.

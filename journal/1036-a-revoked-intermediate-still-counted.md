@@ -1,5 +1,7 @@
 # A revoked intermediate certificate still counted
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester found it by reading. It needs a team's own authority, since `driftwood certs` makes no intermediates.

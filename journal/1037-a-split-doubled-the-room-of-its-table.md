@@ -1,5 +1,7 @@
 # A split doubled the room that its table took
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 A tester of the store added a fourth node to three whose disks were 60% full of small objects. Writes got 507 for about twelve minutes.

@@ -1,5 +1,7 @@
 # One measure of heat, and one way to coalesce requests
 
+> Decision, [load](areas/load.md). How many counters of heat, and ways to coalesce requests, are needed? One of each.
+
 ## Heat
 
 Three classes counted how much an object was wanted: a gateway's reads, a holder's look-ups, and a cache's readings. Their thresholds were 3, 20,

@@ -1,5 +1,7 @@
 # A reader that was locked out of a new database failed the lock's holder
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 The checker of the promises read a new SQLite database while another call held its lock. The holder failed as `conflict`. With two databases, half of its transaction was saved and both stayed locked.

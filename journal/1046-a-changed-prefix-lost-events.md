@@ -1,5 +1,7 @@
 # Changing a trigger's prefix during a cut lost events
 
+> Bug, [invocations](areas/invocations.md). Changing a trigger's prefix during a cut lost events. Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md).
+
 ## How it showed
 
 The checker of the promises saved five objects under a trigger's prefix on the small side of a cut, and then gave the trigger another prefix. None of the five was ever acted on.

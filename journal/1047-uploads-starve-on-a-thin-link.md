@@ -1,5 +1,7 @@
 # Uploads that share a thin link starve one another (open)
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients ran `aws s3 cp` of 80 MiB over uplinks of 30 Mbit/s. Its ten parts got 503 while their bytes were still moving, and the command failed. With two parts at a time it passed.

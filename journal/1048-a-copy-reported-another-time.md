@@ -1,5 +1,7 @@
 # A copy reported another time than its object had
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients compared a copy's `LastModified` with that of the new object.

@@ -1,5 +1,7 @@
 # Resent copies slowed each other down (partly mended)
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients suspected it, from [the same in completions](664-resent-completions-slowed-each-other.md).

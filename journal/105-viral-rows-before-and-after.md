@@ -1,5 +1,7 @@
 # The viral rows, before and after
 
+> Decision, [load](areas/load.md). What became of viral calls, and of the calls beside them? Surges are served. Their bystanders gained much, and still miss 99%.
+
     ./driftwood bench viral --storage 6 --compute 0 --racks 3 --cores 1 --memory 2g --objects 40 --seed N \
         --warm-up 45 --probe 6 --measure 5 --rate 1500 --capacity 130
 

@@ -1,5 +1,7 @@
 # A rendition's URL got 403 if its key had a dot segment
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients fetched renditions of keys such as `a/../b.png`.

@@ -1,5 +1,7 @@
 # `frames` was not the count that the WebP had
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients compared the results of `preview` and `thumbnail` with their files.

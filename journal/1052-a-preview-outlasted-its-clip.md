@@ -1,5 +1,7 @@
 # A moving preview outlasted its clip
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients asked for `fps` 1 near the end of a clip.

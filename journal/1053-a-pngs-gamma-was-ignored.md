@@ -1,5 +1,7 @@
 # A PNG's gamma was ignored
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients made a thumbnail of a PNG with `gAMA`. A linear one comes out far too dark.

@@ -1,5 +1,7 @@
 # Renditions are a cache, and not objects
 
+> Decision, [clients](areas/clients.md). Where is a picture kept that can be made again? In one unreplicated file, on a holder of its source.
+
 ## The problem
 
 The first signed URLs named an invocation and its output. So a URL that was fetched before its upload stayed 422 for a day, a deleted

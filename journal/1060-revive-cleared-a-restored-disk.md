@@ -1,5 +1,7 @@
 # `revive` cleared a restored disk, and said that it had revived nothing
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of [entry 630](630-a-node-waited-for-witnesses-that-were-given-up.md) showed it twice on three real nodes. One was down during 21 writes. Then the second died, the third was restored from a backup, and the first returned.

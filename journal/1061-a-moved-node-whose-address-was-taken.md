@@ -1,5 +1,7 @@
 # A moved node was never reached if another had taken its address
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of [entry 685](685-a-moved-node-was-never-reached-as-a-witness.md) restarted three real nodes, each at the address of the next, as may happen where addresses come from a pool. All three went on waiting for their witnesses.

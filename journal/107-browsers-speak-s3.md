@@ -1,5 +1,7 @@
 # Browsers use S3's own means
 
+> Decision, [clients](areas/clients.md). How does a page upload and read directly? With S3's CORS rules, forms and policies, honoured whole or refused.
+
 A page could not upload, because its preflight got 403. CORS rules, upload forms and public prefixes are all S3's, so that existing
 clients and tutorials work. boto3, the SDK for JavaScript and Chromium test them.
 

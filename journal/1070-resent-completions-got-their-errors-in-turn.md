@@ -1,5 +1,7 @@
 # Resent completions of an upload got their errors in turn
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of [entry 664](664-resent-completions-slowed-each-other.md) paused three of four storage nodes, and sent one completion four times at once. The 503s came after 7, 14, 21 and 28 s, where 10 s are promised.

@@ -1,5 +1,7 @@
 # The largest animations ran out of memory
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of [entry 657](657-slow-changes-froze-in-an-animated-webp.md) made an animated WebP of a GIF of 4096 x 4096. It failed as `memory_limit`, and had succeeded before that fix.

@@ -1,5 +1,7 @@
 # Renditions against a plain GET, and against sharp
 
+> Decision, [clients](areas/clients.md). How fast are renditions, against a plain GET and against sharp behind nginx? Two thirds of a plain GET, and 1.7 to 1.95 times sharp, where the aim is 2.
+
 There were two aims. A stored rendition should be served at half the rate of a plain GET of the same bytes. From a cold start, with Zipf
 0.9 over photos and four sizes, Driftwood should serve twice the requests of sharp behind nginx's cache. **The first is met, and the second is missed.**
 

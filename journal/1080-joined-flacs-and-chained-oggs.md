@@ -1,5 +1,7 @@
 # Joined FLACs gave the wrong sound, and a chained Ogg the wrong length (mended but for a rare case)
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients and media found both. [Entry 663](663-recordings-that-were-joined-were-misread.md) left them open.

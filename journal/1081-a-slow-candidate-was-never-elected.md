@@ -1,5 +1,7 @@
 # A shard with one sound and two slow disks elected no leader (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 A tester of the promises capped one holder's disk at 256 KiB a second, and then the leader's at 16. One shard had no leader for 50 s, until the first cap ended. Its sibling on the same nodes had one after 9 s.

@@ -1,5 +1,7 @@
 # Acceptance consumes the event
 
+> Decision, [invocations](areas/invocations.md). How does a write invoke a function exactly once? Its event is in its own shard, and the command that accepts the invocation takes it.
+
 **Problem.** A write under a prefix must invoke a function exactly once. The write commits in its object's shard, and an invocation is
 accepted by its home. Anything that is handed from one log to another needs an acknowledgement, and something that remembers it.
 

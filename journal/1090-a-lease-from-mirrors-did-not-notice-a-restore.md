@@ -1,5 +1,7 @@
 # A lease from mirrors did not notice a restore
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of [the fix for nodes that outlive a restore](689-a-node-that-outlived-a-restore-accepted-revoked-keys.md) paused a compute node from the restore until 3 s after eight keys were revoked.

@@ -1,5 +1,7 @@
 # Codecs are compiled for the JIT's warm-up, not its peak
 
+> Decision, [continuations](areas/continuations.md). Why were first calls so slow there? Huge methods, and not Asyncify as we had guessed.
+
 **Problem.** Warm, the media functions ran at 1.7 to 2.9 times their native CPU time. But a node's first MP3 excerpt of
 10 s took 3 to 5 s, the next four took over a second each, and Opus stayed near four times its best for more than eight runs.
 Every node pays that after every restart, and a cold 30 s excerpt would come close to the 10 s limit.

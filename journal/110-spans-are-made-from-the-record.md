@@ -1,5 +1,7 @@
 # Spans are made from the record
 
+> Decision, [invocations](areas/invocations.md). How can tracing cost nothing when it is off? Spans are made from the record, once the invocation has ended.
+
 **Problem.** An invocation's hops should show in an OpenTelemetry trace, at no cost to a cluster that does not want them.
 
 The usual way is to open a span at each hop, on the node where it happens. That puts a context into every continuation's luggage and a call into the

@@ -1,5 +1,7 @@
 # A revival took a shard's neighbour for its child
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of [1030](1030-a-revival-chose-its-survivor-by-name.md) killed two of three nodes while a fourth was listening. `revive` succeeded, but left out two of 16 shards, which gave 503 until it was run again.

@@ -1,5 +1,7 @@
 # Resent copies got their errors in turn
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of [entry 1049](1049-resent-copies-slowed-each-other.md) paused two of the target's three replicas, and sent one copy four times at once. The 503s came after 8, 15, 22 and 29 s, where 10 s are promised.

@@ -1,5 +1,7 @@
 # A seek near a chained Ogg's join gave the wrong sound
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of [entry 1080](1080-joined-flacs-and-chained-oggs.md) compared excerpts of chains before and after it. If the first stream had under 32 KiB, an excerpt near its end had the wrong sound or ended at the join,

@@ -1,5 +1,7 @@
 # A start-up is captured once
 
+> Decision, [continuations](areas/continuations.md). How is an interpreter as cheap to start and to move as C? Its start-up is captured when it is deployed, and its image is shared copy-on-write.
+
 ## The problem
 
 An interpreter starts, parses its script and imports its libraries before it looks at anything that belongs to the call. With

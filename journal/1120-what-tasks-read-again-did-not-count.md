@@ -1,5 +1,7 @@
 # What tasks read again did not count
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of [entry 658](658-reads-of-tasks-and-of-the-sdk-lost-updates.md) had a function look at a counter, take a lock, read the counter again in two tasks, and replace it. 13 of 24 calls failed as `conflict`. None did before that fix, or without the fork.

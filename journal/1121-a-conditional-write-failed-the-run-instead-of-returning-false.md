@@ -1,5 +1,7 @@
 # A conditional write failed the run instead of returning false
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of [entry 658](658-reads-of-tasks-and-of-the-sdk-lost-updates.md) had a function open a counter, create a marker on the condition of absence, and add one in a loop of conditional writes. 10 of 24 calls failed as `conflict`. None did before that fix.

@@ -1,5 +1,7 @@
 # Reviving one shard cleared an old copy of another
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The author of [entry 1060](1060-revive-cleared-a-restored-disk.md) suspected it by reading, and a fixer staged it in a test of four nodes. One was down during a write. Then two died, the fourth was restored from a backup, and the first returned.

@@ -1,5 +1,7 @@
 # A log that failed during a long append hung
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A reader of the fix of [entry 632](632-two-more-hangs-of-a-closing-replica.md) suspected it, and a fixer forced it in a test. It was not seen on a real node.

@@ -1,5 +1,7 @@
 # A nearly full disk took no small state
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A reader of the fix of [entry 634](634-half-received-states-filled-a-disk-for-good.md) suspected it, and a fixer showed it in a test. With 32 MiB free, a node refused the second page of any state.

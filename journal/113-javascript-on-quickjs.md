@@ -1,5 +1,7 @@
 # JavaScript on QuickJS
 
+> Decision, [continuations](areas/continuations.md). How does JavaScript run, and deploy in seconds? A bundle is attached to a runtime that is compiled once.
+
 ## The engine
 
 An engine has to compile to WASI without threads or a JIT, and be small enough for a small node to prepare. QuickJS is 630 KB, and runs

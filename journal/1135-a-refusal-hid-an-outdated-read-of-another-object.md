@@ -1,5 +1,7 @@
 # A refusal hid an outdated read of another object
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of [entry 1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) had a function open two objects, which a client then changed. It took a lock, read both, had a conditional write of the first refused, and released the lock.

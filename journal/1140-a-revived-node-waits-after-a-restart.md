@@ -1,5 +1,7 @@
 # A revived node waits after a restart, and `trust` does not end that
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools killed two of three nodes, revived the third, and restarted it before any new node had joined. In both of two runs its health was 503, `waiting_for_witnesses`.

@@ -1,5 +1,7 @@
 # Unwinding and the translation to C are our own
 
+> Decision, [continuations](areas/continuations.md). How does a node stop depending on the versions of wabt and Binaryen? Two passes of our own, as fast and half as dear to compile.
+
 ## The problem
 
 Two tools stood between a module and its run, and each was the cause of a defect.

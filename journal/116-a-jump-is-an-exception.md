@@ -1,5 +1,7 @@
 # A jump is an exception, and an exception is a branch
 
+> Decision, [continuations](areas/continuations.md). How do `setjmp` and `longjmp` cross a move? They are lowered to a global and branches.
+
 ## The problem
 
 `setjmp` did not compile, and a Lua that was built elsewhere was called "not valid WebAssembly". clang makes WebAssembly's exceptions of

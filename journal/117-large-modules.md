@@ -1,5 +1,7 @@
 # Large modules
 
+> Decision, [continuations](areas/continuations.md). What does a module of 64 MiB need? Excerpts, mapped files, and queues of its own.
+
 ## The problem
 
 Every ready-made command that we tried was over the limit of 16 MiB. Without Binaryen ([115](115-unwinding-and-translating-are-our-own.md)), three

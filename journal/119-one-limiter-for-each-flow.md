@@ -1,5 +1,7 @@
 # One limiter for each flow
 
+> Decision, [load](areas/load.md). Can one rule replace the turnstile, the shedding rules and the retry budget? Yes: each flow has a token bucket whose rate follows the delay that the flow meets.
+
 ## The problem
 
 Admission had two queues with a burst-then-shed rule each ([27](27-shed-by-the-queue-that-work-meets.md), [52](52-pace-by-the-wait-for-a-thread.md)), a

@@ -1,5 +1,7 @@
 # A large progressive JPEG keeps only its averages
 
+> Decision, [media](areas/media.md). How does a huge progressive JPEG fit in memory? Only each block's average is kept.
+
 **Problem.** `thumbnail` promises that a 60 MiB photo needs little memory. A sequential JPEG streams by nature. A
 progressive one does not: libjpeg holds every coefficient until the last scan, at 3 bytes a pixel or more. For the
 corpus's largest photos, of about 170 megapixels, that is all of a function's 512 MiB.

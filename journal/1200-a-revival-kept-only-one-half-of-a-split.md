@@ -1,5 +1,7 @@
 # A revival kept the newest writes of only one half of a split
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The author of [entry 1030](1030-a-revival-chose-its-survivor-by-name.md) left it open, with a test. A voter slept through a split, a newcomer then joined the lower half, and the other two voters were lost.

@@ -1,5 +1,7 @@
 # `revive` succeeded and left a group down
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A reader of `Revival` suspected it, and the author showed it in a test. A shard's last copy was damaged. `revive` reported that no group was down to a last copy, and the shard stayed down.

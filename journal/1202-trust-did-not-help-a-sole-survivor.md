@@ -1,5 +1,7 @@
 # `trust` did not help a revived node that had restarted alone
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools found it: see [entry 1140](1140-a-revived-node-waits-after-a-restart.md).

@@ -1,5 +1,7 @@
 # After a restore, a shard that was split off later stayed down (mended for splits, open for moves)
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools found it: see [entry 688](688-a-later-map-founded-shards-empty.md). Every storage node is restored from one backup, and a later map survives on another node.

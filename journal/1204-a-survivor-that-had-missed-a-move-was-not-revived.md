@@ -1,5 +1,7 @@
 # A survivor that had missed a move was not revived, and a restored one used versions twice
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools drained one of four nodes while another was down, lost the other two, and ran `revive`. It succeeded, and skipped nine groups for good.

@@ -1,5 +1,7 @@
 # A shard was revived empty, and a former holder then deleted its last copy
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The tester of [entry 1204](1204-a-survivor-that-had-missed-a-move-was-not-revived.md) saw it in the same run. Four shards had moved to the restored node after its backup. They were revived from its empty replicas, and 18 keys got 404.

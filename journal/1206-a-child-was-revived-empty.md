@@ -1,5 +1,7 @@
 # A child was revived empty, on the node that had its keys
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools found two ways on real nodes, with a survivor that had slept through a split. If it had also missed a move, 29 of 152 objects got 404 after `revive`.

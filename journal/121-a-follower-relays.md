@@ -1,5 +1,7 @@
 # A follower relays for a node that cannot reach the leader
 
+> Decision, [invocations](areas/invocations.md). What if only some nodes can reach a leader? A follower relays their commands, once.
+
 ## The problem
 
 A node that is cut from only some of its peers keeps its leads, since its followers still hear it. Every node on the other side of the cut then had

@@ -1,5 +1,7 @@
 # One wrong clock lost a trigger's events (mostly mended)
 
+> Bug, [invocations](areas/invocations.md). One wrong clock lost a trigger's events (mostly mended). Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md).
+
 ## How it showed
 
 The author of [entry 1046](1046-a-changed-prefix-lost-events.md) left it open. If a trigger's prefix was changed during a cut, a writer whose clock was ahead lost its events under the old one. So did any writer, if the replacer's clock was behind.

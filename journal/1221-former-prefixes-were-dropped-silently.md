@@ -1,5 +1,7 @@
 # A trigger's former prefixes were dropped silently
 
+> Bug, [invocations](areas/invocations.md). A trigger's former prefixes were dropped silently. Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md).
+
 ## How it showed
 
 The author of [entry 1046](1046-a-changed-prefix-lost-events.md) left it open. After many changes of a long prefix during one cut, writes under the first ones fired nothing.

@@ -1,5 +1,7 @@
 # A file and a folder raced for one name, and both got it
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 The author of [entry 662](662-a-file-took-the-name-of-a-folder.md) left it open. If one program called `mkdir` just as another created that name with `O_EXCL`, both held the lock.

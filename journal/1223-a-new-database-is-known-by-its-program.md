@@ -1,5 +1,7 @@
 # A new database stayed locked after a failure
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls found it: see [entry 665](665-a-new-database-stays-locked.md).

@@ -1,5 +1,7 @@
 # Two remainders of refused writes had no test (open)
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 [Entry 1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) names both, and a tester of that entry found the second. A program that has created a file since its outdated read gets `conflict` in place of false.

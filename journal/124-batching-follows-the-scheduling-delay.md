@@ -1,5 +1,7 @@
 # Batching follows the scheduling delay
 
+> Decision, [replication](areas/replication.md). Does waiting for more commands still pay, and when should a node do it? Only for small calls, where it saves a fifth of the CPU. When messages wait for a thread.
+
 ## The problem
 
 [Entry 43](43-what-a-commit-costs.md) gave busy leaders two ways to save CPU: a *gap* of up to 75 ms between the entries of a group with several

@@ -1,5 +1,7 @@
 # A copy onto itself undid confirmed writes
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients changed metadata as tools do, by copying an object onto itself, while others wrote to it. That undid 9 of 10 puts and 10 of 10 deletes. Beside `rclone touch`, 52 of 400 appends were lost.

@@ -1,5 +1,7 @@
 # A join in long silence passed unnoticed (mended but for large files)
 
+> Bug, [media](areas/media.md). A join in long silence passed unnoticed (mended but for large files). Its fix is superseded by [1584](1584-a-join-is-searched-for-up-to-the-excerpt.md).
+
 ## How it showed
 
 The author of [entry 1080](1080-joined-flacs-and-chained-oggs.md) left it open. A tester of that entry found that an excerpt which reaches the join of two Opus streams with one serial number failed as `bad_media`.

@@ -1,5 +1,7 @@
 # A PNG's `cICP` chunk was ignored
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of [entry 1053](1053-a-pngs-gamma-was-ignored.md) noted it. A PNG in Display P3, PQ or HLG got the wrong colours.

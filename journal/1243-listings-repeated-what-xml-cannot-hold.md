@@ -1,5 +1,7 @@
 # Listings repeated parameters that XML cannot hold
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of the gateway parsed 140 replies. Five could not be parsed, all of ListBuckets with a control character in its `prefix`. The author found the same in the listings of objects and uploads, without `encoding-type=url`.

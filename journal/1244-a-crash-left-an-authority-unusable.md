@@ -1,5 +1,7 @@
 # A crash in `driftwood certs` left a folder that it refused
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 It was suspected by reading, and the author confirmed it in a test. If the first run stopped between its files, every later one asked for `ca.pem` or `revoked.pem` from a node, which no node had.

@@ -1,5 +1,7 @@
 # Long copies and completions outlasted their clients (mended for the AWS SDKs)
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients found it. Entries [664](664-resent-completions-slowed-each-other.md) and [1049](1049-resent-copies-slowed-each-other.md) left it open: the AWS CLI gave up after five silent minutes, and aborted its upload.

@@ -1,5 +1,7 @@
 # A move to where an object already was deleted it
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients ran `s3cmd mv` and `aws s3 mv --recursive` with a target that was their source. They reported success, and the objects were gone.

@@ -1,5 +1,7 @@
 # A whole MP4 whose sound begins late was called truncated
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients made a fragmented MP4 with FFmpeg's `global_sidx`, whose sound begins after its first fragment. `preview` failed with `bad_media` at 39 of 40 times, and so did an excerpt of its sound.

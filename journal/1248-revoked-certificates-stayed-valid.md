@@ -1,5 +1,7 @@
 # `certs --revoke` reported certificates as revoked that were not
 
+> Bug, [clients](areas/clients.md). `certs --revoke` reported certificates as revoked that were not. Its fix is superseded by [1574](1574-one-list-of-issued-certificates.md).
+
 ## How it showed
 
 A tester of the operator's tools ran four revocations at once. All reported success, and the list had two or three. And in a folder that had lost `serials`, revoking a node that had since been given

@@ -1,5 +1,7 @@
 # What is left outside a function
 
+> Decision, [invocations](areas/invocations.md). What is left of that after one entry? No step of more than a point or two. Most of the aims are missed.
+
 ## The problem
 
 After [one entry](80-one-entry-for-the-common-call.md), a quarter of all CPU was still outside functions. Our suspects were the look-up that a gateway makes just

@@ -1,5 +1,7 @@
 # A download waited too long for silent holders
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `NoMajorityTest` failed once in a full run of the tests, and [entry 691](691-a-download-asked-silent-holders-twice.md) inferred a cause. A fixer then logged every pull. In one of three runs of that test, the reader still made its second round, and took 8 s for both.

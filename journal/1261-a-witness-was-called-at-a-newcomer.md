@@ -1,5 +1,7 @@
 # Calls to a moved witness reached the newcomer at its old address
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was left open in [entry 1061](1061-a-moved-node-whose-address-was-taken.md), where a tester had shown it on real nodes.

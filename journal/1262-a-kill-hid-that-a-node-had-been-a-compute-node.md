@@ -1,5 +1,7 @@
 # A kill hid that a node had been a compute node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The author of [entry 1034](1034-a-former-storage-node-waited-for-old-witnesses.md) found it by reading, and left it open.

@@ -1,5 +1,7 @@
 # A sound candidate never waited for a slow disk's vote
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 The author of [entry 1081](1081-a-slow-candidate-was-never-elected.md) found it by reading. A fixer staged it: nobody was elected within 60 s.

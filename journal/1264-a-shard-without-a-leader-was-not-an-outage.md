@@ -1,5 +1,7 @@
 # A shard without a leader did not count as an outage
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the status noticed it by reading. No run has shown a version that was collected for it.

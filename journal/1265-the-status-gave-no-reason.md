@@ -1,5 +1,7 @@
 # The status was "not settled" and gave no reason
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the status noticed by reading that it could print "Not settled: 0 groups miss a node, and 0 are moving" and nothing else.

@@ -1,5 +1,7 @@
 # An empty disk at its peer cleared a restored folder
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools showed it twice on three real nodes. One was down during some writes. Then the second was restored from a backup, the third started on an empty folder, and the first returned.

@@ -1,5 +1,7 @@
 # The last hour is kept in memory, by the node that took the call
 
+> Decision, [invocations](areas/invocations.md). Where does the console get the last hour of every function? From the memory of the nodes that took the calls, added up only while somebody looks.
+
 **Problem.** The console should show each function's calls, errors and waits over the last hour, for the whole cluster, without a
 Prometheus beside it, and without slowing a call.
 

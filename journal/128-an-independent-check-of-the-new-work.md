@@ -1,5 +1,7 @@
 # An independent check of the new work
 
+> Decision, [testing](areas/testing.md). Do the promises hold with the new witnesses, admission, triggers and scripts, and are the changed tests as strict? No write was lost or repeated. Slow disks can still make other calls late. One lost test is back, and two allowances are narrower.
+
 Witnesses, admission, the disk scheduler, hedging, dry runs, shared computing, triggers, renditions, JavaScript and the compiler were all changed at once.
 Someone who wrote none of that listed the promises again, ran campaigns with new seeds, and read every change to an existing test. Each campaign ran once, on a
 virtual machine of eight cores. [2141](2141-the-checkers-rules-in-full.md#what-they-showed) has the last round.

@@ -1,5 +1,7 @@
 # A hostile review of the compiler passes, sharing and signed requests
 
+> Decision, [testing](areas/testing.md). Do the compiler passes, sharing and signed requests withstand an attacker? Two decoders disagreed, and silent strangers could shut a node. Both are mended.
+
 A reader who had written none of it attacked the unwinding pass, the translator to C, shared prefixes, captured start-ups, renditions,
 forms, policies and triggers. Three attacks worked.
 

@@ -1,5 +1,7 @@
 # The native build is both the yardstick and the oracle
 
+> Decision, [testing](areas/testing.md). How is every output checked, and speed judged? Against the same C, built natively.
+
 **Problem.** A benchmark must check every output, and needs each request's native CPU time. Starting `ffmpeg` for each
 output would take cores from the cluster that is being measured.
 

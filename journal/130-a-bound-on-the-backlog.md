@@ -1,5 +1,7 @@
 # A bound on the backlog
 
+> Decision, [load](areas/load.md). What keeps a cluster that restarts into load from accepting too much? A bound on unfinished invocations, by what has lately ended.
+
 ## The problem
 
 When all ten nodes of `./driftwood chaos --storage 9` restarted into load on one machine of eight cores, the cluster accepted far more than it could finish. Messages waited 100 to 800 ms

@@ -1,5 +1,7 @@
 # After an append, s3cmd and rclone believed a stale digest
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients had a function append to an object that s3cmd had uploaded. `s3cmd sync` then succeeded, and gave a file without the new line. rclone refused to download such an object as corrupt.

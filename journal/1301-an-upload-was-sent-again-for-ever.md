@@ -1,5 +1,7 @@
 # A slow upload was sent again for ever
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of the promises put 60 MiB to holders that needed 15 s for it, with `store.upload_life=5s`. The file was sent to them ten times in 150 s, and the client got no answer.

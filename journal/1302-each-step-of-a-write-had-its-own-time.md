@@ -1,5 +1,7 @@
 # A put or a copy got its error after 14 s
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 The independent check, with seed 270501, saw a put of 95 KB get 503 after 13.9 s, where 10 s are promised. The shard's majority had returned for a moment. Its tester repeated that with copies.

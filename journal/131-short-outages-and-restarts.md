@@ -1,5 +1,7 @@
 # Short outages and restarts
 
+> Decision, [invocations](areas/invocations.md). Which outages did a home not notice? Short ones, islands and its own restart. Some campaigns still miss isolation. Superseded by [1521](1521-one-deadline.md).
+
 With [the backlog bounded](130-a-bound-on-the-backlog.md), most invocations that still failed after writing were owed more time. The promised 30 s had started again, and their home had not noticed.
 
 ## What the homes missed

@@ -1,5 +1,7 @@
 # Clocks that were corrected during a cut lost a trigger's events
 
+> Bug, [invocations](areas/invocations.md). Clocks that were corrected during a cut lost a trigger's events. Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md).
+
 ## How it showed
 
 A tester of [entry 1220](1220-one-wrong-clock-lost-a-triggers-events.md) set all nine nodes' clocks 60 s ahead, cut three nodes off, and corrected every clock. Four writes on the small side,

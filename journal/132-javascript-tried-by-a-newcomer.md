@@ -1,5 +1,7 @@
 # JavaScript and real programs, tried by a newcomer
 
+> Decision, [continuations](areas/continuations.md). What stops a newcomer who writes a script, and can a deployment recall the leases? Three things, now mended. Not safely, since the map does not list their holders.
+
 Somebody who had seen none of the code followed the README and the tutorial on a cluster of four nodes, with about fifty small
 programs of their own, Python from npm, and `curl`. No answer was wrong. This entry has what stopped them.
 

@@ -1,5 +1,7 @@
 # A client called a resend "refused" although it had run
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A process that saved its id, crashed and sent the same call again got `idempotency_conflict`, which says that the call will never run.

@@ -1,5 +1,7 @@
 # Every Opus stream of a chain was decoded with the first one's header
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of [entry 1241](1241-a-join-in-silence-passed-unnoticed.md) joined a mono stream to one in 5.1. `transcode` succeeded, and gave only the front pair of the second, without the centre. The other order failed as `bad_media`,

@@ -1,5 +1,7 @@
 # An animated WebP did not say that it is transparent
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients made thumbnails of opaque rectangles on a transparent canvas. `probe` said that the output had no alpha, and Pillow showed the canvas as black.

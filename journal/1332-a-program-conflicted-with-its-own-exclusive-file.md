@@ -1,5 +1,7 @@
 # A program conflicted with a file that it had created itself
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of clients ran random programs alone, and compared them with Linux. One of 300 failed with `conflict`. It created a file, made a folder, looked at the file, unlinked it, created it with `O_EXCL`, and went on.

@@ -1,5 +1,7 @@
 # The Java client turned two ids into one
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Calls with the ids "order-müller" and "order-möller" both succeeded, and only the first ran.

@@ -1,5 +1,7 @@
 # A compute node that had kept its old replicas waited for ever
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of [entry 1262](1262-a-kill-hid-that-a-node-had-been-a-compute-node.md) reran the case of [entry 1034](1034-a-former-storage-node-waited-for-old-witnesses.md) on real nodes with busy cores. The node waited for its drained witnesses, and moves to it kept failing.

@@ -1,5 +1,7 @@
 # Without a UTF-8 locale the command line mangled names
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Under cron, `put` of two Japanese names saved both under one key, and exited with 0.

@@ -1,5 +1,7 @@
 # A child was revived empty, because its parent carried on elsewhere
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of [entry 1205](1205-a-shard-was-revived-empty-beside-a-former-holder.md) and [entry 1206](1206-a-child-was-revived-empty.md) found two more ways on real nodes. `revive` succeeded in both.

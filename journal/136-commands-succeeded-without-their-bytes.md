@@ -1,5 +1,7 @@
 # `put` saved nothing of some files, and output that was lost counted as success
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `put` of a file under `/proc` saved an empty object. A command whose standard output was full exited with 0.

@@ -1,5 +1,7 @@
 # Retrying a trigger's failures missed the half of a shard that split meanwhile
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 A tester of the core found it by reading. In a test, a retry of 20 failures reported 10 and no unreachable shard, and left the others failed. A discard did the same.

@@ -1,5 +1,7 @@
 # The largest ending did not fit in one command with its request
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 A tester of the core suspected it by reading. A test of the home then showed it, with every part at its limit.

@@ -1,5 +1,7 @@
 # A completion had a new deadline for each step (partly mended)
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 The independent check named it by reading, beside [entry 1302](1302-each-step-of-a-write-had-its-own-time.md). In a test, a completion whose look-ups had taken a second still gave its write the whole 7 s.

@@ -1,5 +1,7 @@
 # Many successors could outlast the hold on replaced versions (open, and not seen on real nodes)
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 A tester of the core found it by reading. Two runs on five nodes did not show it. With one trigger whose write needed the dead shard, only 16 invocations had begun after 133 s. With eight whose read needed it, 69 had after 75 s.

@@ -1,5 +1,7 @@
 # A node that becomes a new member closes its clients' connections
 
+> Bug, [clients](areas/clients.md). A node that becomes a new member closes its clients' connections (open).
+
 ## How it showed
 
 A tester of the core paused a compute node for longer than `cluster.lost_after`. When it went on, one request's connection was closed without an answer, and the next connection was refused.

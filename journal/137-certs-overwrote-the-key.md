@@ -1,5 +1,7 @@
 # `certs` overwrote the only `ca.key`
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 If `ca.pem` was not beside the authority's key, `certs` made a new authority in its place, and exited with 0.

@@ -1,5 +1,7 @@
 # A revival passed over a former holder that had more
 
+> Bug, [replication](areas/replication.md). A revival passed over a former holder that had more. Its fix is superseded by [1546](1546-one-procedure-for-a-revival.md).
+
 ## How it showed
 
 The author of [entry 1205](1205-a-shard-was-revived-empty-beside-a-former-holder.md) left it open. A holder slept through some writes and a move, and the other two were lost.

@@ -1,5 +1,7 @@
 # A parent overwrote the last copy of its child (mended if the sleeper has the map)
 
+> Bug, [replication](areas/replication.md). A parent overwrote the last copy of its child (mended if the sleeper has the map). Its fix is superseded by [1546](1546-one-procedure-for-a-revival.md).
+
 ## How it showed
 
 The author of [entry 1206](1206-a-child-was-revived-empty.md) left it open. A holder slept through a split, the parent alone was moved, and the child's other two holders were lost.

@@ -1,5 +1,7 @@
 # A revival that was partly done said that nothing had changed
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside check interrupted a `revive`. It got 503, and the command said "Nothing was changed", although one node had revived four shards for good.

@@ -1,5 +1,7 @@
 # A revocation of several nodes stopped at the first
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of [entry 1248](1248-revoked-certificates-stayed-valid.md) ran `certs --revoke s1 --revoke s2` in a folder that had once lost `serials`. It failed with a message about `s1` alone, and the current

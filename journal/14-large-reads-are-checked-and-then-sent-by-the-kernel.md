@@ -1,5 +1,7 @@
 # A large read was checked and then sent by the kernel, and is now copied
 
+> Decision, [store](areas/store.md). May the kernel send a file that was just checked? No. A client once got a flipped bit. Copying in small steps wins most of the speed back.
+
 ## The problem
 
 Every byte that leaves a disk must pass its checksum, and large local reads should still reach 70% of nginx, which checks

@@ -1,5 +1,7 @@
 # A replica whose tail was cut forgot a finished move
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A leader was cut off with one uncommitted entry, and its shard moved meanwhile. After it had caught up, it stood among the old voters. That gave two

@@ -1,5 +1,7 @@
 # Damage to rows that nobody reads goes unnoticed (open)
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 `./driftwood chaos --seed 10027` flipped bits in a stopped node's tables. The node restarted and the cluster settled. The campaign's last step, which reads every replica whole, then met a bad checksum in one of them, and stopped without a verdict.

@@ -1,5 +1,7 @@
 # Resends of one id filled a node's heap with their results
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 The author ran the reproduction of [entry 205](205-one-entry-killed-every-replica.md) again on a busy host: 3,000 resends at once, of a call with a result of 768 KiB. One node died, and served again after a restart.

@@ -1,5 +1,7 @@
 # Campaigns with new seeds still break promises of time (open)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 Each seed of `./driftwood chaos` ran once at 5ee02a9f, three at a time on 23 cores of a busy host. **None lost data, gave a wrong answer or left replicas that differ.**

@@ -1,5 +1,7 @@
 # A late copy of an append made a replica forget a move
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A follower that had the whole log got an old append again from a stalled connection. It went back to the old voters, and later led beside the true leader.

@@ -1,5 +1,7 @@
 # A late append lowered what a replica told its witnesses
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading. After a late copy of an old append, a replica told its witnesses that it had acknowledged less than it had. An older disk could then have passed.

@@ -1,5 +1,7 @@
 # A late snapshot could set a discarded replica's promise too low
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading. A replica that is discarded without knowing where its log ended takes the end of the leader's log from the snapshot's last page. A

@@ -1,5 +1,7 @@
 # A restarted newcomer deadlocked as it was promoted
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 About once in 6,700 promotions of a listener that had been restarted, the replica never answered again. The map counted it as a copy, so the next failure took the shard down.

@@ -1,5 +1,7 @@
 # A newcomer that remembered a later term never joined
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A node that had once stood unheard, or whose lost disk turned up after a revival, was wanted again. The leader called it 3,000 times a second, and the shard stayed short of a copy.

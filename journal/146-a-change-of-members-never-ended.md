@@ -1,5 +1,7 @@
 # A change of members whose newcomer took nothing never ended
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading. While a change is open, the leader can neither hand over nor follow a new plan.

@@ -1,5 +1,7 @@
 # Replicas that had forked went unnoticed
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 After an old disk had forgotten a vote, one term had two leaders. The holders gave different answers for good, while the cluster said that it was settled.

@@ -1,5 +1,7 @@
 # What an idle node spends its time on
 
+> Decision, [replication](areas/replication.md). Why does an idle node use CPU? Heartbeats. Groups now share them, and quiet ones send fewer.
+
 ## The problem
 
 An idle node should use under 5% of a core. The first run of `./driftwood bench store --only idle` gave 14.5% to 18.6%, on

@@ -1,5 +1,7 @@
 # A recent copy of a disk passed on a machine that had not rebooted
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A data folder was copied, a write was saved on two of three holders, and the copy was put back. With the other holder away, the old value was served and its version was used again. A copy of any age passed behind a firewall that rejects. One that had forgotten a vote forked the shard. And honest processes that were killed together did not start again without nearly every node.

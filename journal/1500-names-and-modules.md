@@ -1,5 +1,7 @@
 # Names and modules
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 An engineer who knows the field guessed what 15 of 30 random classes do. Many names were metaphors (`Lodgings`, `Shelf`, `Steward`), and 46

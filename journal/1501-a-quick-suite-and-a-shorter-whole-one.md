@@ -1,5 +1,7 @@
 # A quick suite, and a shorter whole one
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 The suite took 26 minutes on 32 cores, and a contributor on four could run only a pattern. The aims were 15 minutes for all of it, and five on four

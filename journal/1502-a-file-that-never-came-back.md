@@ -1,5 +1,7 @@
 # A file that never came back
 
+> Bug, [store](areas/store.md).
+
 ## The lead
 
 After minutes of crashes under load, a disk was replaced. One of its 1,832 files, which had been on three disks, never came back, while no node

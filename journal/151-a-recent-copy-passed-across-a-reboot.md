@@ -1,5 +1,7 @@
 # A recent copy of a disk passed across a reboot
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A disk's image from a moment before a write was restored, the machine rebooted, and the other holder stayed down. The write was lost for good.

@@ -1,5 +1,7 @@
 # Rows are staged by key, and hold their own files
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 [An invocation commits all or nothing](1520-an-invocation-commits-all-or-nothing.md), so a shard must be able to promise a write

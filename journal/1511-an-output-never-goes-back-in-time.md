@@ -1,5 +1,7 @@
 # An output never goes back in time
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 A photo was replaced, and its thumbnail made again, while the first call still ran. Both calls succeeded, and the thumbnail showed the old photo, 5 times of 5.

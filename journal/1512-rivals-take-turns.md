@@ -1,5 +1,7 @@
 # Rivals take turns at the key's leader
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 N calls that each read a key and write it all conflict but one, and so cost N² runs.

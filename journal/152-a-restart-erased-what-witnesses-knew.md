@@ -1,5 +1,7 @@
 # A restart erased what the witnesses knew
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A write was on two holders, and one went down. The other restarted, and then lost the end of its log to one flipped bit. After its next start the shard elected a leader without the write.

@@ -1,5 +1,7 @@
 # An invocation commits all or nothing
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 A write was public before anybody knew whether its function could finish. On three nodes with no fault at all, 30 calls of 200 writes were all left

@@ -1,5 +1,7 @@
 # One deadline
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 An invocation had limits of 22, 18 and 8 s, new allowances of 19 and 14 s after three kinds of outage, and 11 s within which a retry was not worth

@@ -1,5 +1,7 @@
 # What a home keeps of format V37
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 A confirmed write may exist only as a log entry of format V37, which one replica applied with the old code and another applies with the new. The rules

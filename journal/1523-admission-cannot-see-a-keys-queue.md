@@ -1,5 +1,7 @@
 # Admission cannot see a key's queue
 
+> Decision, [load](areas/load.md). Superseded by [1841](1841-a-call-that-queues-for-a-key-is-not-accepted.md).
+
 ## The problem
 
 `OverloadTest` floods three cold nodes of one carrier thread each with async calls from 1,200 clients, for 8 s. Each call appended to the same ten logs with `dw_append`,

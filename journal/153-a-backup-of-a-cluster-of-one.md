@@ -1,5 +1,7 @@
 # A backup from when the cluster had one node passed at any age
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The first node of a cluster that had grown was started alone on such a backup. It served stale reads and saved writes that were later gone.

@@ -1,5 +1,7 @@
 # A run's writes go into an overlay
 
+> Decision, [continuations](areas/continuations.md).
+
 ## The problem
 
 A write was public before anybody knew whether its function could finish. On three nodes with no fault, 24 calls that each read a number

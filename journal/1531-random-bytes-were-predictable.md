@@ -1,5 +1,7 @@
 # Random bytes were predictable
 
+> Bug, [continuations](areas/continuations.md).
+
 ## The problem
 
 `getentropy` was SplitMix64, whose output reveals its state. From a function's first 8 bytes, a script computed its next 16, 10 times of 10.

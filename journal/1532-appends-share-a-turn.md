@@ -1,5 +1,7 @@
 # Appends that are told their numbers share a turn
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 `dw_append` returns the new version and size, so its key is checked, and [rivals take turns](1512-rivals-take-turns.md). With 64 callers that each made a thumbnail and then

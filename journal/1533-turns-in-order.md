@@ -1,5 +1,7 @@
 # A run holds all of its turns before it commits
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 With no fault, 16 callers that each raised the same three counters, in a random order, committed about once a second, and 13 of 64 failed as `conflict`.

@@ -1,5 +1,7 @@
 # After a power cut, a shard with all its replicas up waited for other nodes
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Six nodes lost power and two did not return. Nothing served, not even the shards that had no replica on those two.

@@ -1,5 +1,7 @@
 # Upgrades are tested against the real old release
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 0.2.0 refused what 0.1.0 had stored, and a node refused any folder of another `FormatVersion`. Many formats are about to change, so a

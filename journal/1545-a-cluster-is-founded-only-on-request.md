@@ -1,5 +1,7 @@
 # A cluster is founded only on request
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 Three nodes with default settings were started once without their data folders, as when a volume is not mounted. They founded a new cluster, were healthy, answered 404 for a saved object,

@@ -1,5 +1,7 @@
 # One procedure for a revival
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 `revive` had grown by cases: a survivor, a former holder ([1370](1370-a-revival-passed-over-a-former-holder.md)), a retired copy, an ancestor, a stranded child ([1371](1371-a-parent-overwrote-the-last-copy-of-its-child.md)),

@@ -1,5 +1,7 @@
 # Epochs without a clock
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 An epoch was a tick of the clock ([700](700-two-revivals-shared-an-era.md)), so a survivor with a wrong clock could use versions again.

@@ -1,5 +1,7 @@
 # An object belongs to its bucket's id
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 An object whose bucket's creation a revival had lost passed to the next bucket of that name. To keep it from passing to the one after, the catalog noted deletions, and had room for 128 notes in a segment

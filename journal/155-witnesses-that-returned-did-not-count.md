@@ -1,5 +1,7 @@
 # Witnesses that had returned did not count
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Two of six nodes were away for 40 s. They returned as two others went, and a shard with all three holders among the four that ran stayed down for good.

@@ -1,5 +1,7 @@
 # Tables are scrubbed, and three things are no longer assumed of the disk
 
+> Decision, [store](areas/store.md).
+
 ## The problems
 
 1. Only objects' files were scrubbed. [Entry 1400](1400-damage-to-cold-rows-went-unnoticed.md) has a flipped bit in a table that nobody noticed.

@@ -1,5 +1,7 @@
 # Liveness does not wait for disks
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 Three real nodes ran with a preloaded library that delays each `fsync`, `fdatasync` and `O_DSYNC` write. Two of them were given 1 s a sync. Twelve seconds later the third, which by then

@@ -1,5 +1,7 @@
 # Bytes are admitted by credit
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 The campaign caps disks at 256 KiB a second. A disk cannot be told to drop what it was given, and every vote and ending waits behind it. By reading, a disk that had just turned slow could be given:

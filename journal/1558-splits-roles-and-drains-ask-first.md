@@ -1,5 +1,7 @@
 # Splits, changes of role and drains ask first
 
+> Decision, [replication](areas/replication.md).
+
 | Problem | Now | Not chosen |
 |---|---|---|
 | A split [could take the last room](1037-a-split-doubled-the-room-of-its-table.md) | Its leader asks whether each replica on the voters' disks could grow by half of this table, as it does for a key's share. Shards double together, so asking for one table's room would let twelve count on the same bytes | |

@@ -1,5 +1,7 @@
 # After `trust`, `revive` failed for ever
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Two of three disks were lost, and the survivor was trusted, as its log advises. Every `revive` then said that the last copy was not ready.

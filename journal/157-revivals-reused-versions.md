@@ -1,5 +1,7 @@
 # A revival used versions again, and a short log could force one
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 By reading. After `revive`, a key's next write took the number of one that had been lost. And a log that had lost its last entry retired the whole node, so such damage on two nodes, in different shards, could cost a third shard its majority.

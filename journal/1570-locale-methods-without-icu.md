@@ -1,5 +1,7 @@
 # Locale methods without ICU
 
+> Decision, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A script that sorted `IMG_10` and `IMG_2` with `{numeric: true}` got the wrong order, and `(1234567.5).toLocaleString("en-US")` had no commas. QuickJS takes the arguments of

@@ -1,5 +1,7 @@
 # Triggers need no clock, and keep every failure
 
+> Decision, [invocations](areas/invocations.md).
+
 This replaces entries 1046, 1220, 1221 and 1310.
 
 ## How it showed

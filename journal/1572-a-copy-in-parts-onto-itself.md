@@ -1,5 +1,7 @@
 # A copy in parts onto itself
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `aws s3 mv --recursive s3://b/album/ s3://b/album` copies each object onto itself and then deletes it. `CopyObject` refuses that, but from 8 MiB the CLI copies in parts, and the object was gone. S3 does the same.

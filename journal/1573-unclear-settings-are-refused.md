@@ -1,5 +1,7 @@
 # An unclear setting is refused, and not read in a new way
 
+> Decision, [clients](areas/clients.md).
+
 ## How it showed
 
 `data_dir = /x # note` started a node on a new, empty folder. Quotes or a byte order mark became part of the token. A comma in `data_dir` killed the node after it had joined, since Ratis splits its folder there.

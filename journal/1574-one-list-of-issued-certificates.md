@@ -1,5 +1,7 @@
 # One list of issued certificates
 
+> Decision, [clients](areas/clients.md).
+
 This replaces the folder of entries 1101 and 1248.
 
 After `rm serials/s1` and a new certificate, `certs --revoke s1` succeeded and the old certificate still worked. With a file for each node, a lost one looks like a node that is new.

@@ -1,5 +1,7 @@
 # A deployment keeps the grants and limits that it does not name
 
+> Decision, [continuations](areas/continuations.md).
+
 Deploying again without flags gave a confined function every bucket and the default limits.
 
 The node fills in what is missing, so every client gains. Filling it in when the deployment begins is not enough, since compiling takes minutes: an earlier deployment could narrow the grants meanwhile, be confirmed,

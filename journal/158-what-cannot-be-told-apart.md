@@ -1,5 +1,7 @@
 # Histories that cannot be told apart from their opposites
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An island of two does not serve. Nor does a majority after a reboot with too many others away. And a saved write is lost if a machine is resumed from a snapshot of its memory, or restored from an image together with its witness, while all who know better are down.

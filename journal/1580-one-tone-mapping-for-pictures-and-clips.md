@@ -1,5 +1,7 @@
 # Bright colours in HDR photos changed their hue
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Green at 600 nits came out of `thumbnail` as (225, 251, 119). `preview` gave (21, 251, 0) for the same pixels, and Chromium (6, 245, 0).

@@ -1,5 +1,7 @@
 # Which matrix does a clip get that names none?
 
+> Decision, [media](areas/media.md).
+
 It got BT.601, as in FFmpeg. An untagged 1080p clip of (32, 192, 64) gave a poster of (45, 218, 68), and then played in the right green.
 
 The standards do not settle it, so clips of that colour were coded with BT.709 and shown in Chromium 156:

@@ -1,5 +1,7 @@
 # Transparency and animation were dropped without a word
 
+> Bug, [media](areas/media.md).
+
 ## `format=auto`
 
 With `Accept: */*` a transparent PNG became a JPEG. The gateway chooses the format, and only the function sees the pixels.

@@ -1,5 +1,7 @@
 # A recorder's WAV came out silent, or clipped
 
+> Bug, [media](areas/media.md).
+
 ## Silent
 
 A WAV that names no speakers got FFmpeg's default layout. For 3, 6, 7 and 8 channels that has a subwoofer, which a downmix leaves out. It now gets the layouts in which

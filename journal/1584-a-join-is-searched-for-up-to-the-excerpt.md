@@ -1,5 +1,7 @@
 # A join in a large FLAC or Ogg file passed unnoticed
 
+> Bug, [media](areas/media.md).
+
 [Entry 1241](1241-a-join-in-silence-passed-unnoticed.md) looked at samples of the file, searched 64 MiB, and jumped over what a FLAC's header said that it still owed.
 A join beyond that, or after a file that was cut short, was missed, and the excerpt came from the second recording.
 

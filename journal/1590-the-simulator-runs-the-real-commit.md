@@ -1,5 +1,7 @@
 # The simulator runs the real commit
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 The commit of several keys existed as a Python model, which left out splits, time, the two short paths and the order of appends. The Java

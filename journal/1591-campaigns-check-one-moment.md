@@ -1,5 +1,7 @@
 # Campaigns check that writes commit together
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 The history checker judged each key by itself, and took a function's write to lie anywhere in its invocation's life. So it could not

@@ -1,5 +1,7 @@
 # A multipart upload is made of ordinary objects
 
+> Decision, [clients](areas/clients.md). Where do the parts of a multipart upload go? In ordinary objects, at the price of a copy. Superseded by [1881](1881-a-completion-links-its-parts.md).
+
 ## The problem
 
 The AWS CLI and boto3 upload anything over 8 MiB in parts, so most of the photos and clips that Driftwood is for arrive

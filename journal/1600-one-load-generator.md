@@ -1,5 +1,7 @@
 # One load generator
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 The lab had seven loops that waited until a request was due and then sent it: in `load`, `scale`, `chaos/workload`, the soak test,

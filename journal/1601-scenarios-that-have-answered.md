@@ -1,5 +1,7 @@
 # Scenarios that have answered their question
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 Every benchmark must be kept working through each change of the system, and few of them are ever run by a test. Some were written to

@@ -1,5 +1,7 @@
 # One client, and users' commands without the lab
 
+> Decision, [clients](areas/clients.md).
+
 ## The problem
 
 There were two classes named `DriftwoodClient`. The published one resends through any node. The lab's sent once to one node, and had its own

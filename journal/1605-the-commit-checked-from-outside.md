@@ -1,5 +1,7 @@
 # The all-or-nothing commit, checked from outside
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 [The new commit](1520-an-invocation-commits-all-or-nothing.md) was tested by those who wrote it. This check was made by somebody who did not, from

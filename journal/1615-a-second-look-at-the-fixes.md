@@ -1,5 +1,7 @@
 # A second look at the fixes
 
+> Decision, [testing](areas/testing.md).
+
 Somebody who wrote none of them compared the replaced tests with the old ones, and then used the fixes on real nodes. Each scenario ran once, on a busy machine.
 
 ## Tests that had been eased

@@ -1,5 +1,7 @@
 # Two more misreadings of an operator's files
 
+> Bug, [store](areas/store.md).
+
 [A second look](1615-a-second-look-at-the-fixes.md) left two wrong results. Each now has a test that failed first.
 
 **`data_dir = x#note`, and two settings on one line,** became part of the value, so a node could start on a new, empty folder.

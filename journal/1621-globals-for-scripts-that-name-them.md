@@ -1,5 +1,7 @@
 # Globals for the scripts that name them
 
+> Decision, [continuations](areas/continuations.md).
+
 Eight of 25 common npm packages failed for want of `crypto`, `Buffer`, `Intl`, an encoding or a module of Node's.
 
 ## Who gets a global

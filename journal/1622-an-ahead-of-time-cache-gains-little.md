@@ -1,5 +1,7 @@
 # An ahead-of-time cache gains little
 
+> Decision, [clients](areas/clients.md).
+
 Under churn some nodes are always cold. The aim is 90% of full speed within 20 s of a restart. One earlier trial, on one node, had JDK 25's ahead-of-time cache double what was served in the first 10 s.
 
 ## What was built

@@ -1,5 +1,7 @@
 # A clock that is behind could get new objects deleted
 
+> Bug, [store](areas/store.md).
+
 A second reader of the lifecycle rules found this, by reading. Expiry takes the present from a majority's clocks, but an object's date from its writer alone. So one node that boots in 1970
 makes objects that any rule with `Days` deletes at its next pass. The manual noted it, which is no fix.
 

@@ -1,5 +1,7 @@
 # Pictures that stream get the limit of JPEG
 
+> Decision, [media](areas/media.md).
+
 A phone's HEIC of 16,320 x 12,240 pixels and 2.4 MB was `too_large`. The limit went by the format's name: 268 megapixels for
 JPEG, and 67 for the rest. What the smaller limit protects is memory, and that depends on how a file is laid out.
 

@@ -1,5 +1,7 @@
 # Our own decoder for HEIC tiles
 
+> Decision, [media](areas/media.md).
+
 ## The problem
 
 HEIC was 72% of the guests' CPU time in the mix of phones. FFmpeg's parsing of residuals was 56% of that, and it has no assembly

@@ -1,5 +1,7 @@
 # A halved HEIC of a camera's quality skips the loop filters
 
+> Decision, [media](areas/media.md).
+
 Our decoder has no loop filters (journal 1641), and those were skipped only where a picture shrinks threefold. A phone's 4,032
 pixels to 2,048 is a scale of 0.51, so the dearest common size would have stayed with FFmpeg.
 

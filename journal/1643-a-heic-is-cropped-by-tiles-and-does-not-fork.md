@@ -1,5 +1,7 @@
 # A HEIC is cropped by tiles, and does not fork
 
+> Decision, [media](areas/media.md).
+
 Tiles are independent, which offers two things.
 
 **A crop decodes only the tiles that it touches.** Natively, a sixteenth of the benchmark's photo at 200 pixels went from 409 ms at 9bf91d57 to 27. The new

@@ -1,5 +1,7 @@
 # Vector kernels for FFmpeg's H.264, HEVC and VP9
 
+> Decision, [media](areas/media.md).
+
 The sandbox's FFmpeg has no assembly. The plain loops of journal 90 could not transpose, multiply and add pairs, or saturate, and covered
 no part of VP9. With WebAssembly SIMD the kernels are written directly, on eight lanes of 16 bits (`codecs/vector/lanes.h`), so one source
 serves both directions of an edge, and for HEVC both 8 and 10 bits. HEVC's transform is that of our decoder of stills.

@@ -1,5 +1,7 @@
 # Vectors through the runtime
 
+> Decision, [continuations](areas/continuations.md).
+
 ## Problem
 
 Modules with SIMD were refused. Our codecs could have no kernels, and users had to build theirs again without it.

@@ -1,5 +1,7 @@
 # The rest of WebAssembly 2.0
 
+> Decision, [continuations](areas/continuations.md).
+
 ## Problem
 
 References, changes to tables, passive data, blocks with parameters and extended constants were refused. Tables and dropped segments are state that

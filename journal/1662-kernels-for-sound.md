@@ -1,5 +1,7 @@
 # Kernels for sound, and NaNs in loops
 
+> Decision, [media](areas/media.md).
+
 ## Problem
 
 A profile of AAC to Opus had the resampler at 21%, the search for pulses at 12%, and correlations for the pitch at 15%. In AAC to MP3, quantizing was 19%.

@@ -1,5 +1,7 @@
 # 1680. A JPEG is read in six lanes
 
+> Decision, [media](areas/media.md). A JPEG is read in six lanes.
+
 ## The problem
 
 Huffman decoding was two thirds of a small thumbnail, and such thumbnails, alone or on sheets, are 62% of the reference mix's guest CPU.

@@ -1,5 +1,7 @@
 # 1681. Vector kernels for pictures
 
+> Decision, [media](areas/media.md). Vector kernels for pictures.
+
 ## The problem
 
 At 2,048 pixels, half of a JPEG's thumbnail was the resizer and libjpeg's portable encoder. A profile of the native build on a HEIC of

@@ -1,5 +1,7 @@
 # Keys have no stored secrets, and revoking one waits
 
+> Decision, [clients](areas/clients.md). How does any node check a key, and learn that it is revoked? Secrets are derived, and revoking waits 3 s.
+
 ## The problem
 
 Any of 600 nodes must check a key on every request, with nothing central on that path. A revoked key must stop working.

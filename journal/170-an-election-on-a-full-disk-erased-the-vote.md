@@ -1,5 +1,7 @@
 # An election on a full disk erased the vote
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Another program filled the disk that three nodes shared, and an election followed. Several files of terms and votes were then empty. At their

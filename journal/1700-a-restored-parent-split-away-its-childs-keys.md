@@ -1,5 +1,7 @@
 # A restored parent split away its child's keys
 
+> Bug, [replication](areas/replication.md).
+
 ## The problem
 
 A shard that has never split does not know its range, and took the range in the command that split it. The comment said that all maps agree on that range. They do not after a restore:

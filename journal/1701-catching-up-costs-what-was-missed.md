@@ -1,5 +1,7 @@
 # Catching up costs what was missed
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 A log kept 16 MiB, which is 100 s at the customer's rate, while a node is declared lost after ten minutes. After 150 s away a node was sent 3.3 GiB for the 0.3 GiB that it had missed.

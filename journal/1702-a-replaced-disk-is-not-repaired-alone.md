@@ -1,5 +1,7 @@
 # A replaced disk is not repaired alone
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 An empty disk under a lost node's name was given all of that node's shards. On six nodes it fetched 2 GiB in 38 s, where five nodes without a replacement took 20 s. At 600 nodes the estimate was ten times as long.

@@ -1,5 +1,7 @@
 # Only the majority of a commit asks its witnesses
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 A lone commit made three rounds of two witnesses each: six of a media call's 15 requests, and half of its syncs. Each round also made and renamed a file in memory at three nodes.

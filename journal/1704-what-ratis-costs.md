@@ -1,5 +1,7 @@
 # What Ratis costs
 
+> Decision, [replication](areas/replication.md).
+
 ## The question
 
 Would a Raft of our own, on one event loop and with one log for each node, pay for its risk? The commit "journal: add a prototype of replication without Ratis" has one, with Netty, a RocksDB for each replica and witnesses.

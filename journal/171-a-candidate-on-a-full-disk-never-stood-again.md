@@ -1,5 +1,7 @@
 # A candidate on a full disk never stood again, and other refused writes stopped the node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 After a full disk had been emptied, 14 of 48 objects still gave 503 while every node's health was 200. A log or a table that met a full disk

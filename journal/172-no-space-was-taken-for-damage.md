@@ -1,5 +1,7 @@
 # A disk without space was taken for a damaged one
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A node that met "No space left on device" while it opened a replica discarded that sound replica, if the disk had room again a moment later. Two such

@@ -1,5 +1,7 @@
 # Small objects leave the sorted table
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 Objects of up to 64 KiB were rows, so every compaction copied them: 14 bytes were written for each one stored once a shard had 3 GiB.

@@ -1,5 +1,7 @@
 # When deleted rows are worth a rewrite
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 Deleting every output freed 41% of the space. A deletion meets its row only in a compaction, which took further writes or a nearly full disk.

@@ -1,5 +1,7 @@
 # Content of up to 256 KiB rides in the log
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 A thumbnail of 1,024 pixels is over 64 KiB, so it became a file: a query for the roster, a spool, two or more calls to each holder, and three syncs there.

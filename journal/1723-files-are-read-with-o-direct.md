@@ -1,5 +1,7 @@
 # Files are read with O_DIRECT into a pool
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 A call from disk cost 7 ms more than one from the page cache. With the kernel's reading ahead off, the cache takes small pages, and asking whether a range was cached took an open and a mapping.

@@ -1,5 +1,7 @@
 # Repair takes what is idle
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 Each shard fetched one chunk at a time, within a fixed 64 MiB/s for the node. That is slow on a good link, and too much for forty newcomers behind one uplink.

@@ -1,5 +1,7 @@
 # An upload earns time by what a majority takes
 
+> Decision, [store](areas/store.md).
+
 [Journal 1047](1047-uploads-starve-on-a-thin-link.md) feared that more time for slow steps would delay the error of a shard without a majority. That holds only while the steps of any
 one holder count. Now a body of over 4 MiB earns a second for each 64 KiB that a *majority* has taken, and never has more than 10 s in hand.
 

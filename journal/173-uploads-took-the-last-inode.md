@@ -1,5 +1,7 @@
 # Uploads took the last inode
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 On disks with one inode for each MiB, 565 small uploads stopped all three nodes with 963 MiB free, and none could start again.

@@ -1,5 +1,7 @@
 # A stray file made a node discard its identity
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 With a `.DS_Store` or a backup copy in `members/`, a node moved its identity, logs and tables to `retired/` without a word, and started as a stranger.

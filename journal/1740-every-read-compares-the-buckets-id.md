@@ -1,5 +1,7 @@
 # Every read compares the bucket's id
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 After a revival of the map's group lost a bucket's creation, a new bucket of that name showed the lost one's objects, under its own policy, until the collector had moved them

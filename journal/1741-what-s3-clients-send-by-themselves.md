@@ -1,5 +1,7 @@
 # What S3 clients send by themselves
 
+> Decision, [clients](areas/clients.md).
+
 ## The problem
 
 Refusing every unknown input also refused the AWS SDK for Java's downloads (`partNumber`), MinIO's streams (an empty `delimiter` when it lists uploads), boto3's way of emptying a bucket, and any link with `?fbclid=`.

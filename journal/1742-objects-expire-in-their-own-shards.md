@@ -1,5 +1,7 @@
 # Objects expire in their own shards
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 A node stores 150 GiB of small outputs a day, and nothing expired. A listing needs every shard for each page, so a client that lists and deletes cannot keep up. Expiry deletes for good, so a wrong delete is a loss.

@@ -1,5 +1,7 @@
 # Small downloads have no single cost
 
+> Decision, [clients](areas/clients.md).
+
 ## The problem
 
 A GET of 10 KB costs nine times what it costs nginx: 4,470 for each core-second against 41,900. The aim is 15,000.

@@ -1,5 +1,7 @@
 # A lost node's shards were given to a node without room
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 One of five nodes was below its reserve, and another died. The shards that were to be repaired on the first stayed at two copies for good, and refused

@@ -1,5 +1,7 @@
 # One full disk and one stopped node failed every read
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 One of three holders had 12 MiB free, and the status said `settled`. Another was stopped, as that allows, and every read then got 503.

@@ -1,5 +1,7 @@
 # A forgotten key is told by its next version
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 A key that was absent, and was then written, deleted and forgotten during one run, passed that run's check ([1510](1510-rows-are-staged-by-key.md)). It needed a

@@ -1,5 +1,7 @@
 # Nobody queues while holding a turn
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 Under an outside check's ordinary load, 1.3% to 10% of accepted calls failed in each of ten runs on a very busy host, where 9bf91d57 lost none. The busiest log got only four calls a second.

@@ -1,5 +1,7 @@
 # A surge on four cores
 
+> Decision, [load](areas/load.md). Superseded by [1840](1840-a-surge-waits-behind-everybody-else.md).
+
 This is a measurement, and nothing was changed for it. Three nodes and the clients shared four cores of a host with a load average of 100. Reuse was on. Ordinary thumbnails of forty photos of 2 MB
 came at 15 a second, which takes a fifth of the cores. Beside them, calls for one cold photo began at once and lasted 10 s. A sixth of the reference lab's 6,000 a second is 1,000. Each row is one run.
 

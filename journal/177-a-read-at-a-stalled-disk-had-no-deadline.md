@@ -1,5 +1,7 @@
 # A read at a stalled disk had no deadline
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 One node's disk stalled while every shard had a healthy majority. Of 600 gets at that node, 5 to 7 had no answer after 25 s.

@@ -1,5 +1,7 @@
 # A block that was damaged everywhere blocked its shard's repair
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The documents admitted it: if one block of one file was damaged on every holder, the shard could promote no newcomer until somebody deleted the object.

@@ -1,5 +1,7 @@
 # A benchmark that can be trusted
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 One commit gave 268 and 293 calls a second on a quiet host, and 74 to 163 on a busy one, and the report could not tell the two apart.

@@ -1,5 +1,7 @@
 # Why resident memory rises at first
 
+> Decision, [clients](areas/clients.md).
+
 At 400 calls a second, a new node's resident memory rose by 11 MiB a minute for 11 minutes, and nobody could say where that ends.
 
 I ran `sample` with an output on three nodes of 3 GiB, at 260 to 470 calls a second for nine minutes, with native memory tracking. The rise was 14 MiB a minute.

@@ -1,5 +1,7 @@
 # One thread for a message
 
+> Decision, [clients](areas/clients.md).
+
 ## The problem
 
 A media call made 234 context switches. Each message went from the event loop to a virtual thread, each reply likewise, and each effect from the guest's

@@ -1,5 +1,7 @@
 # A guest's heap stays resident
 
+> Decision, [continuations](areas/continuations.md).
+
 ## The problem
 
 A slot kept only its first 4 MiB between runs, so everything but a small thumbnail faulted its heap in again. And without `PAGEMAP_SCAN`, which Debian 12's kernel lacks, a capture compared all of memory.

@@ -1,5 +1,7 @@
 # A result that goes straight home: built, and taken out
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 Only the gateway could propose a send's acceptance, since only then could it truly say "refused". So a holder sent its result, output included, back to the gateway, which sent it on to home.

@@ -1,5 +1,7 @@
 # Why the mix of phones costs the platform more
 
+> Decision, [testing](areas/testing.md).
+
 It cost 45 to 65 ms a call, where the reference mix cost 24. These runs of `bench media --rows outside,platform` had six nodes on four shared cores, 30 s of warm-up, and only the
 quick compiler. **So the times are two to three times too high, and only the counts carry over.** Each column is one run of 12 s. "Now" has every change up to journal 1783, the store's and the codecs' too.
 

@@ -1,5 +1,7 @@
 # Damage in different blocks of one chunk was never mended
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Each of three holders had one bad bit in the same 256 KiB of a file, in different blocks. Every get gave 503, for good.

@@ -1,5 +1,7 @@
 # A cached copy fills as it is read
 
+> Decision, [store](areas/store.md). How do copies of a hot object spread? Down a tree that crosses into each rack once.
+
 ## The problem
 
 Three holders cannot serve a viral object, so other nodes need copies: each fetched once, not all from the holders, and

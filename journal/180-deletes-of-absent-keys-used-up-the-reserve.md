@@ -1,5 +1,7 @@
 # Deletes of absent keys used up the reserve
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The documents admitted it: every delete could use the disk's reserve, and left rows there for an hour, whether or not its key existed.

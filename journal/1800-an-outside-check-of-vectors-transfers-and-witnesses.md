@@ -1,5 +1,7 @@
 # An outside check of vectors, state transfer and witnesses
 
+> Decision, [testing](areas/testing.md).
+
 ## Problem
 
 SIMD, states that travel as files, blob files, direct reads, turns by age and cheaper witnesses all guard the sandbox or saved data.

@@ -1,5 +1,7 @@
 # Short downloads from slow disks got 200 and were broken off
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Of 90 downloads of 3 MiB from disks of 5 MiB/s, 22 got 200 and then fell short, while every holder answered.

@@ -1,5 +1,7 @@
 # Two corners that still lost data
 
+> Bug, [replication](areas/replication.md).
+
 ## A write took the place of a lost bucket's object
 
 After a revival has lost a bucket's creation, its objects are moved to `recovered-ID` ([1740](1740-every-read-compares-the-buckets-id.md)). A write to a new bucket of the same name could get there first, and ended the object like any other that it replaces.

@@ -1,5 +1,7 @@
 # Goodput once the codecs had vectors
 
+> Decision, [testing](areas/testing.md).
+
 164fab66 against 9bf91d57, alternately, three times each, on a machine that ran nothing else. No run was disturbed, and no answer was wrong.
 The command was `bench media --checkout DIR --mix MIX --short --seed 8101 --unshaped --uncapped --storage 4 --compute 0 --cores 6 --objects 40 --warm-up 40 --probes 3 --probe 4 --measure 8`.
 So these are windows of 8 s on nodes that were not yet steady, and not the reference lab.

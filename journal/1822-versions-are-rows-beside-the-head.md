@@ -1,5 +1,7 @@
 # Old versions are rows beside their key's head
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 A delete was final. Existing tools expect S3's versioning, and a bucket without it should cost what it did.

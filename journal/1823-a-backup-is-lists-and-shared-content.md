@@ -1,5 +1,7 @@
 # A backup is sorted lists over shared content
 
+> Decision, [store](areas/store.md).
+
 ## Options
 
 | Question | Options | Chosen, and why |

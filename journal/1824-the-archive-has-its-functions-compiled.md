@@ -1,5 +1,7 @@
 # The archive has its functions compiled
 
+> Decision, [clients](areas/clients.md).
+
 Deploying the shipped functions from the archive took seven minutes, and needed a compiler.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # A format rises in three steps
 
+> Decision, [replication](areas/replication.md).
+
 Nodes of two formats refused each other, so every upgrade stopped the cluster. A release now speaks a range, and uses the cluster's active format.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # The customer's real shape, on separate machines
 
+> Decision, [testing](areas/testing.md).
+
 ## The questions
 
 One machine of 32 cores holds four nodes of 8 cores. Each then has three quarters of all objects, so few reads are remote, and all share one disk. So it cannot answer these:

@@ -1,5 +1,7 @@
 # The new commit on 600 nodes
 
+> Decision, [testing](areas/testing.md).
+
 ## The question
 
 The runs of 600 nodes are from before commits had rounds and witnesses, and one broke the first promise. Do 600 nodes carry 40,000 small calls a second under churn, and is every accepted invocation answered in time when all are restarted into that load?

@@ -1,5 +1,7 @@
 # The earlier runs on separate machines
 
+> Decision, [testing](areas/testing.md).
+
 These are from before commits waited for witnesses. They stood in the manual until [1826](1826-the-real-shape.md) and [1827](1827-the-new-commit-on-600-nodes.md) replaced them.
 
 | Figure | Aim | Measured | |

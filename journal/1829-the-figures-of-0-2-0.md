@@ -1,5 +1,7 @@
 # The figures that the README gave for 0.2.0
 
+> Decision, [testing](areas/testing.md).
+
 These figures are from commit a3979d73 or earlier, and so from before the [fixes since](../CHANGELOG.md), some of which cost speed.
 Small writes now take [twice as long](151-a-recent-copy-passed-across-a-reboot.md#cost), at half the throughput, and the goodput of media calls is [5% to 18% lower](612-what-the-fixes-cost-invocations.md).
 All but the last five figures are from [the reference lab](../docs/goodput.md): 12 nodes of 2 cores in 6 racks, on one 32-core

@@ -1,5 +1,7 @@
 # A surge waits behind everybody else
 
+> Decision, [load](areas/load.md).
+
 ## The problem
 
 [Beside a surge that could not share its computing](1762-a-surge-on-four-cores.md), ordinary calls were late or refused. Traces showed four causes.

@@ -1,5 +1,7 @@
 # A call that queues for a key is not accepted
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 On saturated cores, [0.4% to 1.8% of accepted calls failed](1761-nobody-queues-while-holding-a-turn.md) in the queue of a key. A waiting call was accepted once the key's leader forecast its turn within 7 s, and

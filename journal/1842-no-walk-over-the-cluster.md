@@ -1,5 +1,7 @@
 # The breaker and placement no longer walk over the cluster
 
+> Decision, [load](areas/load.md).
+
 Found by reading. Five times a second, a busy node asked about every shard and its holders. For each long leg that met a queue, placement sorted all members by rack and shuffled them, and it ranked them all for each hot object every 5 s.
 
 | The breaker could | Verdict |

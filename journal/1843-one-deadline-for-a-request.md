@@ -1,5 +1,7 @@
 # One deadline for a request
 
+> Decision, [invocations](areas/invocations.md).
+
 The look-up of an access key, each page of a listing of parts, and each part of a completion [drew 7 s of their own](1362-a-completion-drew-a-deadline-for-each-step.md), so shards that returned one after another could put an error off for ever.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # What viral calls can share
 
+> Decision, [load](areas/load.md).
+
 ## The problem
 
 Calls for one photo that differ only in their outputs should be served at 6,000 a second on 24 cores, which is 4 ms each. In [a lab of three cores](1840-a-surge-waits-behind-everybody-else.md) that is 750 a second.

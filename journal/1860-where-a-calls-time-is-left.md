@@ -1,5 +1,7 @@
 # Where the platform's time is left, and what does not help
 
+> Decision, [testing](areas/testing.md).
+
 ## The profile
 
 Four storage nodes had one core each, 3 MiB of cache and the optimising compiler, and were saturated with the reference mix on 40 objects. After three minutes a call cost 32 ms of guest CPU,

@@ -1,5 +1,7 @@
 # A node whose cores are full shares its rounds of witnesses
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 All batching followed how long messages wait for a thread. Guests yield to the platform's threads, so that wait stays short however many functions queue, and a saturated node of the

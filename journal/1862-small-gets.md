@@ -1,5 +1,7 @@
 # Small GETs
 
+> Decision, [clients](areas/clients.md).
+
 ## The problem
 
 A small GET cost 250 µs on four nodes, where the aim is 67. In a profile, with 128 clients and objects of 1 KiB:

@@ -1,5 +1,7 @@
 # A restart, an election and a commit wait for fewer syncs
 
+> Decision, [replication](areas/replication.md).
+
 ## A restart
 
 [1622](1622-an-ahead-of-time-cache-gains-little.md) left the 7 to 11 s before a node's first reply untraced. One of four nodes was killed and started on two cores, while the others ran.

@@ -1,5 +1,7 @@
 # A node has several disks
 
+> Decision, [store](areas/store.md).
+
 **Problem.** A node had one folder and one `DiskScheduler`. More disks needed RAID 0, where one failure costs the whole node. The planner counted
 replicas, so the smallest node filled first.
 

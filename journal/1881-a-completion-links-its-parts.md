@@ -1,5 +1,7 @@
 # A completion links its parts
 
+> Decision, [store](areas/store.md).
+
 **Problem.** Parts were objects in any shard, and a completion streamed them into one new file. Each byte was written twice, needed room twice for an hour, and kept the client waiting.
 
 ## Options

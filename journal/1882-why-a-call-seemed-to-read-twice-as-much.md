@@ -1,5 +1,7 @@
 # Why a call seemed to read twice as much
 
+> Decision, [store](areas/store.md).
+
 **Problem.** In `bench media --uncapped --objects 40` a call read 8.2 MiB from disk, where 9bf91d57 read 3.8. On phones it was 6.5 against 4.9.
 My first guess was that frames were evicted before their function came to them, or that wrong forecasts read clips whole.
 

@@ -1,5 +1,7 @@
 # A restart goes on where it was
 
+> Decision, [store](areas/store.md).
+
 **Problem.** `bench age --only files` compares a node that has 450,000 files with one that has 45,000. Resident memory was 437 against 244 MiB, and idle CPU 10.4% against 5.9%.
 I suspected RocksDB's cache. The collector's log showed 16 MiB live, and a heap that had grown from 67 to 210 MiB in the first six seconds. Two walks made that garbage:
 repair looked for every file from the oldest on, and the collector of files listed them all. Worse, the files that the node had missed came last in that walk.

@@ -1,5 +1,7 @@
 # Rewrites rest, and repair was mismeasured
 
+> Decision, [store](areas/store.md).
+
 ## Rewrites
 
 Scattered deletes had `SpaceReclaimer` copy a whole shard at full speed. RocksDB's rate limiter was rejected without a run: it slows flushes too, and a slow compaction keeps

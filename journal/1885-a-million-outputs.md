@@ -1,5 +1,7 @@
 # A million outputs
 
+> Decision, [store](areas/store.md).
+
 `bench age --only load` runs the reference mix in turns on a node with a million outputs of 10 KB and on an empty one. In five rounds of 10 s the full node had 0.96 of the other's throughput (0.90 to 1.07),
 and 0.79 of its p99 (0.58 to 2.07). The host was busy, and a round has only a few hundred calls, so this shows no slowing but cannot resolve 5%.
 

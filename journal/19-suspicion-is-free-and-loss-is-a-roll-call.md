@@ -1,5 +1,7 @@
 # Suspicion rides on calls, and loss comes from a roll call
 
+> Decision, [replication](areas/replication.md). Who decides that a node is down? Each caller for routing, and the map's leader for repair.
+
 ## The problem
 
 Routing must avoid a dead node within a second or two. Repair must not start for minutes, since it moves terabytes. And an

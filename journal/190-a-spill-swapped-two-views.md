@@ -1,5 +1,7 @@
 # A spill gave one view the bytes of another
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 With 16 clients on nodes of 1 GiB, and no fault, a function that held several `dw_map` views of equal size succeeded with another

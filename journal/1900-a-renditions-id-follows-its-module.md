@@ -1,5 +1,7 @@
 # A rendition's id follows its module
 
+> Decision, [continuations](areas/continuations.md).
+
 The id held the number of the deployment. So `up`, which deploys the shipped functions each time, threw every rendition and ETag away, and
 so would going back to an earlier version. With an intermediate for each photo, that would decode the whole store again.
 

@@ -1,5 +1,7 @@
 # The index of renditions is on disk
 
+> Decision, [continuations](areas/continuations.md).
+
 The index was a `LinkedHashMap`, which allowed about 12,000 files for each GiB of a node's memory. It was rebuilt at each start by reading
 every file's header. A node that keeps an intermediate of each of its photos has up to a million.
 

@@ -1,5 +1,7 @@
 # A function opens a rendition
 
+> Decision, [continuations](areas/continuations.md).
+
 Every new size of a photo decoded all of it again. Two caches could have kept the common work. A shared prefix is a continuation in a gateway's
 memory for 15 s. A rendition is a file with an owner, a quota and rules of freshness, so it is the one that I built on.
 

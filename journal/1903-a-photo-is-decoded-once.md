@@ -1,5 +1,7 @@
 # A photo is decoded once
 
+> Decision, [media](areas/media.md).
+
 What should `thumbnail` keep of a photo? Times are of the native build, the least of three to five on a busy host. The photos are four from
 phones, two generated JPEGs and a generated HEIC, and later two HEICs made of the real ones. Loss is in PSNR against a Lanczos reduction of all pixels, beside
 sharp's result, or for HEIC beside our direct one.

@@ -1,5 +1,7 @@
 # A crafted upload could hide a function's edits to a view
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A function mapped an upload, replaced every `<` in place, moved, and saved the text. For a crafted upload it saved `<script>`, and succeeded.

@@ -1,5 +1,7 @@
 # An empty write from inside a view was restored at another effect
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 `dw_put(key, view.bytes + 4096, 0)` made `driftwood run` fetch the view again and again, until the function failed as `cpu_limit`.

@@ -1,5 +1,7 @@
 # An index of names, checked against their shards
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 A page of a listing asked every shard and needed them all. So did a program's `stat` of a missing file, since the name might be a folder. With 2,400 shards under churn, some shard is down over half of the time.

@@ -1,5 +1,7 @@
 # A cheaper scatter: reading ahead won, and a call for each node lost
 
+> Decision, [store](areas/store.md).
+
 ## Cursors that last between pages
 
 A query costs as much as dozens of the entries that it returns, and at 120 shards each gives a page only eight. A listing promises the writes from before it began, so its later pages may be read early.

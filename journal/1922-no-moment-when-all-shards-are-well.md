@@ -1,5 +1,7 @@
 # There is no moment when all shards are well
 
+> Decision, [store](areas/store.md).
+
 A request has under 10 s, and a shard that has lost its majority is down for up to 30. Among 9,600 shards one is down nine tenths of the time.
 
 | What needed them all | Now |

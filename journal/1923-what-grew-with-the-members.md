@@ -1,5 +1,7 @@
 # What grew with the members
 
+> Decision, [replication](areas/replication.md).
+
 CPU time of one call on maps of 200 and 2,000 nodes with four shards each, in ms, the least of two seconds of calls:
 
 | | Before | After |

@@ -1,5 +1,7 @@
 # Every fork of an invocation gave its tasks the same random numbers
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A script forked two batches of three tasks, and named its outputs with `Math.random`. It wrote six, and three existed.

@@ -1,5 +1,7 @@
 # Forks that each fit in memory deadlocked
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 On nodes of 1 GiB, a function with eight tasks of 4 MiB took under a second alone. Of eight calls at once, seven failed as `timed_out`.

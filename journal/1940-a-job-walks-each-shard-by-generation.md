@@ -1,5 +1,7 @@
 # A job walks each shard, and a generation says what was there before
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 A site that adds a size has to make it for everything that it has stored. A client had to list the prefix, which asks every shard for

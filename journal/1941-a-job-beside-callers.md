@@ -1,5 +1,7 @@
 # A job beside callers
 
+> Decision, [load](areas/load.md).
+
 The aims: on an idle cluster a job reaches 95% of saturated throughput, with under 2% of its photos' bytes crossing racks. Beside callers at half of
 capacity, 99% of them are on time, and their median wait at most doubles.
 

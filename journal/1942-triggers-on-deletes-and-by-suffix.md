@@ -1,5 +1,7 @@
 # Triggers on deletes, and by suffix
 
+> Decision, [invocations](areas/invocations.md).
+
 A deleted photo's thumbnails stayed public, and every sidecar file became a listed failure.
 
 **One queue for both.** S3 has a notification for each kind of event, and no order between them. Here a delete is one more event in the

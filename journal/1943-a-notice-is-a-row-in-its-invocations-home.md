@@ -1,5 +1,7 @@
 # A notice is a row in its invocation's home
 
+> Decision, [invocations](areas/invocations.md).
+
 Nothing told an application that work had ended, and functions have no network.
 
 ## Where it is kept

@@ -1,5 +1,7 @@
 # A function keeps ten versions in its own entry
 
+> Decision, [continuations](areas/continuations.md).
+
 A bad deployment could be undone only by finding the old module and deploying it, which may compile for minutes, and only the owner could deploy.
 
 **Where.** An entry for each version would need a transaction over several of the catalog's segments, and a deletion would exceed what one may write. The

@@ -1,5 +1,7 @@
 # A move turned a success into a trap
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A recursion of 40,000 calls with 30 live numbers in each read a byte at the bottom. It succeeded if a window had the byte, and trapped

@@ -1,5 +1,7 @@
 # Call stacks and histories were in no budget
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 On a node of 1 GiB, 200 clients called a function with 64 KiB of memory that paused 40,000 calls deep. The heap ran out. By reading, the

@@ -1,5 +1,7 @@
 # The clips of camcorders, cameras and editors
 
+> Decision, [media](areas/media.md).
+
 Other products' bug reports named ordinary files that we refused. Switching on FFmpeg's demuxers and decoders was the smaller part. We promise the
 exact frame and sample, and these containers do not give them.
 

@@ -1,5 +1,7 @@
 # Functions that share their code
 
+> Decision, [media](areas/media.md).
+
 Compiling costs about a minute of CPU for each MiB. The new formats took `preview` from 3.4 to 4.2 MB, `transcode` from 1.4 to 2.2 and `probe` from 1.3 to 2.0.
 MP4 would put the sound decoders into `preview` too, and `stream` would need all of it again. That is about 8 MB on top of 13.3.
 

@@ -1,5 +1,7 @@
 # Encoding H.264
 
+> Decision, [media](areas/media.md).
+
 Browsers cannot play what phones record, and we had no encoder of video. x264 is under the GPL, so we use OpenH264, through its own interface.
 It needs only `new` and `delete` of C++'s library.
 

@@ -1,5 +1,7 @@
 # Vector kernels for OpenH264
 
+> Decision, [media](areas/media.md).
+
 A second of 720p was to cost at most 1.5 times native FFmpeg with the same encoder. We wrote kernels for most of what OpenH264 has assembly for: differences,
 transforms, quantizing, interpolation and deblocking. The last, the inverse transform and chroma's motion are the decoder's own (journal 1644). They were written before the first
 build, so we have no time for the encoder without them, nor for each by itself. `PlayableClipsTest` requires the bytes of Debian's build with its assembly.

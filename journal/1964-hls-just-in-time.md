@@ -1,5 +1,7 @@
 # HLS just in time
 
+> Decision, [media](areas/media.md).
+
 A whole clip does not fit in 10 s of CPU, and most clips are never watched. So each segment is a rendition.
 
 **One signature.** A function has no secret, and its rendition is shared by all keys. We considered leaving a segment's number out of the signature, but the playlist would

@@ -1,5 +1,7 @@
 # Vector kernels for AV1, and fuzzing all the clips' kernels
 
+> Decision, [media](areas/media.md).
+
 A preview of AV1 cost 3.7 times the best peer. dav1d's plain C had only one loop of ours. Two encoders gave quite different profiles, so we used both:
 
 | Share of the guest's time before | libaom in real time | SVT-AV1, a real clip | Now |

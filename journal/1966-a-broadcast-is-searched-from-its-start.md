@@ -1,5 +1,7 @@
 # A broadcast is searched from its start
 
+> Bug, [media](areas/media.md).
+
 `cat a.ts b.ts` makes a file that has the same times twice. We [looked at ten places](1960-the-clips-of-camcorders-and-cameras.md) for a clock that goes back, and otherwise trusted
 FFmpeg's bisection. ClipFormatsTest showed what that missed. With 3 s of a high bit rate and then 20 s of a very low one, 4000 ms gave the frame 4 s into the second part.
 If the first part's clock began at 500 s, it gave that part's last frame. `probe` said 3002 ms of three parts that last 11 s.

@@ -1,5 +1,7 @@
 # 1980. Rare picture formats
 
+> Decision, [media](areas/media.md). Rare picture formats.
+
 ## The problem
 
 Raw files, JPEG XL, BMP and TIFFs of floats were refused. Reading them must slow neither the common call nor the first deployment.

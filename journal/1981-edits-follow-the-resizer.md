@@ -1,5 +1,7 @@
 # 1981. Edits follow the resizer
 
+> Decision, [media](areas/media.md). Edits follow the resizer.
+
 ## The problem
 
 Sites ask for a density, a focal point, a smart crop, a blur, padding and a watermark. None may cost more than in sharp, or burden a plain thumbnail.

@@ -1,5 +1,7 @@
 # 1982. Presets
 
+> Decision, [clients](areas/clients.md). Presets.
+
 ## The problem
 
 Every rendition's URL needed a signature, all had one `max-age`, and all ended with their key.

@@ -1,5 +1,7 @@
 # 1983. imgproxy's URLs
 
+> Decision, [clients](areas/clients.md). imgproxy's URLs.
+
 ## The problem
 
 A site that leaves imgproxy has signed URLs in its pages, mails and databases.

@@ -1,5 +1,7 @@
 # 1984. `format=auto` still prefers WebP
 
+> Decision, [media](areas/media.md). `format=auto` still prefers WebP.
+
 ## The question
 
 Browsers accept both WebP and AVIF. With vector instructions in the sandbox, is AVIF now worth its time?

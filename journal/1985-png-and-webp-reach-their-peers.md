@@ -1,5 +1,7 @@
 # 1985. PNG and WebP reach their peers
 
+> Decision, [media](areas/media.md). PNG and WebP reach their peers.
+
 ## The problem
 
 A PNG's thumbnail took 1.44 to 1.49 times the CPU of the best peer, and a WebP's 1.34. [Journal 1681](1681-vector-kernels-for-pictures.md) had found

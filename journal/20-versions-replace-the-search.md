@@ -1,5 +1,7 @@
 # Versions replace the search for a linearization
 
+> Decision, [testing](areas/testing.md). How is a long history checked for linearizability? By sorting on versions, with no search.
+
 **The problem.** A campaign leaves tens of thousands of accesses, by clients and from inside functions. Each key has to
 be shown linearizable, and a failure has to be something that a person can read.
 

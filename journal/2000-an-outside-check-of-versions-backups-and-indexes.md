@@ -1,5 +1,7 @@
 # An outside check of versions, backups and indexes
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 Versioning, backups, completion without a copy and indexes had been tested only by their authors. Somebody who wrote none of them took the promises from their documents, and judged a

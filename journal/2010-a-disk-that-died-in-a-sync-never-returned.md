@@ -1,5 +1,7 @@
 # A disk that died in a sync never returned
 
+> Bug, [replication](areas/replication.md).
+
 **Problem.** `SeveralDisksTest` passed three times and then failed: its disk was mounted again, and the node never used it. A copy of the test that repeats the power cut showed why in its fourth round.
 The cut usually falls between two syncs, and a probe finds the disk dead. When it fell in a sync, the disk was barred until the node restarted. So whether a replaced disk was used depended on chance.
 

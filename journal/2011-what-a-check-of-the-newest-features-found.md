@@ -1,5 +1,7 @@
 # Six faults in the newest features
 
+> Bug, [invocations](areas/invocations.md).
+
 A check of jobs, imgproxy's URLs, streams and opened renditions by somebody who had not written them found these. None was in 0.2.0.
 
 | It showed as | The cause | The rule now |

@@ -1,5 +1,7 @@
 # Separate machines again
 
+> Decision, [testing](areas/testing.md).
+
 ## The questions
 
 1. [600 nodes](1827-the-new-commit-on-600-nodes.md) waited far longer than before, and did not carry 40,000 calls a second under churn. Nodes on one machine have since shown why a trivial call waits. Does the mended code carry that load?

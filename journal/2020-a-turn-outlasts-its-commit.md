@@ -1,5 +1,7 @@
 # A turn outlasts its commit, and a call with rivals is accepted with it
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 [Accepted calls still failed](1841-a-call-that-queues-for-a-key-is-not-accepted.md) on saturated cores. We traced every turn, acceptance and commit under an outside check's overload: seven nodes on four cores, eight times the load, and a kill.

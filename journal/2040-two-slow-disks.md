@@ -1,5 +1,7 @@
 # Two slow disks hold up only their own shards
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 `chaos --seed 10201` broke ANSWER three times and ISOLATED once, while two disks moved 256 KiB a second.

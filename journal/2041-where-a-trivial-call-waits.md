@@ -1,5 +1,7 @@
 # Where a trivial call waits on small, busy nodes
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 At [600 nodes](1827-the-new-commit-on-600-nodes.md) the median of `sample` was 172 ms at a quarter of the load, and 393 ms at three quarters. Six nodes on eight cores, which is what each machine had, show the same here: 115 to 365 ms at 300 calls a second.

@@ -1,5 +1,7 @@
 # One log entry killed every replica, at every restart
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A key that may only invoke resent one id 3,000 times at once, for an invocation with a large result. All three holders of its home ran out

@@ -1,5 +1,7 @@
 # Updates were lost behind a lock, and inside a file that was changed in place
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 Three clients incremented a counter with plain C programs. With the file opened before an `O_EXCL` lock, 28 successes left 20. With `close`

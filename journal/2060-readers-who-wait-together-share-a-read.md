@@ -1,5 +1,7 @@
 # Readers who wait together share a read
 
+> Decision, [store](areas/store.md).
+
 ## The problem
 
 Saturated nodes of six cores left 10% to 14% of them idle in the reference mix, and a call read 8.1 MiB from disk. [1882](1882-why-a-call-seemed-to-read-twice-as-much.md) found

@@ -1,5 +1,7 @@
 # The cores go to the call with the least slack
 
+> Decision, [load](areas/load.md).
+
 ## The problem
 
 In the mix of phones, 2% to 3% of calls were late well below the rate at which any was refused ([1826](1826-the-real-shape.md)). These are mean ms from a trace of one node of six cores at 52 calls a second:

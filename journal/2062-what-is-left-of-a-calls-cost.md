@@ -1,5 +1,7 @@
 # What is left of a call's cost
 
+> Decision, [invocations](areas/invocations.md).
+
 Three warm nodes of two cores, saturated with the reference mix, spent 38 ms a call in `cpu_micros` and 15 outside it. The profile is flat. Its largest parts are waking threads (about 3.5 ms),
 checking and copying the object's bytes (1.6), scanning page tables (0.6) and zeroing (0.6). No other call into a library has more than 0.6 ms.
 

@@ -1,5 +1,7 @@
 # Vector kernels for LAME
 
+> Decision, [media](areas/media.md).
+
 ## The problem
 
 A tenth of the reference mix's calls are transcodes, and they took a third of its guest time. LAME's loops are scalar, many branch on each value, and every float that they store is first tested for NaN.

@@ -1,5 +1,7 @@
 # A program that never wrote emptied what another client had saved
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A program opened a missing file with `O_CREAT`. Another client saved that object. The program made a folder, closed the file and called

@@ -1,5 +1,7 @@
 # Writes after a rename were dropped
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A program opened a log, another client wrote it, and the program renamed it. `write`, `fsync` and `close` on the open descriptor then

@@ -1,5 +1,7 @@
 # 2080. A JPEG's lanes take their steps in turn
 
+> Decision, [media](areas/media.md). A JPEG's lanes take their steps in turn.
+
 Thumbnails and sheets of JPEGs are 64% of the reference mix's guest CPU. A profile of the translated code put three quarters of a small one in
 [the six lanes](1680-a-jpeg-is-read-in-six-lanes.md). Their loop had no bounds check, and its check of the deadline was 3 of 200 instructions.
 

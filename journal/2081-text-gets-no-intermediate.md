@@ -1,5 +1,7 @@
 # 2081. Text gets no intermediate
 
+> Decision, [media](areas/media.md). Text gets no intermediate.
+
 [An intermediate](1903-a-photo-is-decoded-once.md) may cost 0.35 dB, and a JPEG of a screenshot lost 0.74. These are dB lost beside our direct result, against a Lanczos
 reduction of all pixels, for generated pages of text. sharp was not run.
 

@@ -1,5 +1,7 @@
 # A file whose close had succeeded was lost
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 The documents admitted that a function which is stopped for its CPU time may lose the last file that it closed. Reading the code showed a

@@ -1,5 +1,7 @@
 # Power loss on one host
 
+> Decision, [testing](areas/testing.md). How is power cut on one host? Each node's file system is shut down unflushed.
+
 **The problem.** SIGKILL leaves the page cache alone, so no kill can tell a synced write from an unsynced one. If only
 separate machines could lose power, a missing sync would be found rarely and late.
 

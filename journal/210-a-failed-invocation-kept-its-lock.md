@@ -1,5 +1,7 @@
 # A failed invocation left a SQLite database locked for ever
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 The documents admitted it. SQLite locks by making a folder, and an invocation that failed meanwhile left that object until somebody deleted it.

@@ -1,5 +1,7 @@
 # An outside check of jobs, streams and opened renditions
 
+> Decision, [testing](areas/testing.md).
+
 ## The problem
 
 The features below had been tested only by their authors. Somebody who wrote none of them listed their promises, used them on real nodes through HTTP, S3 and the

@@ -1,5 +1,7 @@
 # A listing cut keys at a NUL, and so named other objects
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 `dw_list` and `driftwood.list` gave the key `n/a%00x` as `n/a`.

@@ -1,5 +1,7 @@
 # Large integer arguments were rounded
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 `dw_arg_integer` gave 1234567890123456768 for 1234567890123456789.

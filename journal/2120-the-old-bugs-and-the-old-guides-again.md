@@ -1,5 +1,7 @@
 # The old bugs and the old guides, again
 
+> Decision, [testing](areas/testing.md).
+
 The 83 cases for the bugs of a3979d73 had not run since the commit was redesigned. They ran on 95771f2f, on busy cores. Nodes that they start by hand got an `init`.
 
 | Cases | Result |

@@ -1,5 +1,7 @@
 # Breakages that a test must catch
 
+> Decision, [testing](areas/testing.md).
+
 Walks, notices, indexes, versions, expiry, formats, opened renditions and transfers of state had no breakage. Most of their rules matter only in one order of events, which a short campaign
 would seldom meet. So each of 17 new breakages names a test, which runs under the same agent. All 28 ran, and five were missed at first:
 

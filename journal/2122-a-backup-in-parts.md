@@ -1,5 +1,7 @@
 # A backup in parts
 
+> Decision, [store](areas/store.md).
+
 Every byte of a backup passed through one machine. These are single runs on three cold nodes, which shared four busy cores with the command:
 
 | | Seconds | CPU seconds of the command | Of the nodes |

@@ -1,5 +1,7 @@
 # 2140. A short manual
 
+> Decision, [testing](areas/testing.md). A short manual.
+
 ## The problem
 
 Apart from the pages of measurements and known issues, the manual had 63,106 words by `wc`. Many pages had gained a paragraph for each bug, limits

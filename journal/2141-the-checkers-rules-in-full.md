@@ -1,5 +1,7 @@
 # 2141. The checker's rules in full
 
+> Decision, [testing](areas/testing.md). The checker's rules in full.
+
 These are the exact checks, excuses, loads and faults behind [the promises](../docs/promises.md), and the results of earlier campaigns.
 They moved here when [the manual was shortened](2140-a-short-manual.md), and describe commit 95771f2f.
 

@@ -1,5 +1,7 @@
 # 2142. The thresholds of commits, admission and placement
 
+> Decision, [testing](areas/testing.md). The thresholds of commits, admission and placement.
+
 These are the special cases and tuning constants of an invocation's path.
 They moved here when [the manual was shortened](2140-a-short-manual.md), and describe commit 95771f2f.
 

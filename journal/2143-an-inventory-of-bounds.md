@@ -1,5 +1,7 @@
 # 2143. An inventory of bounds
 
+> Decision, [testing](areas/testing.md). An inventory of bounds.
+
 These tables list everything that grows in a node, by class. [The manual](../docs/placement.md#memory) has the summary.
 They moved here when [the manual was shortened](2140-a-short-manual.md), and describe commit 95771f2f.
 

@@ -1,5 +1,7 @@
 # 2144. Special cases of replication and storage
 
+> Decision, [testing](areas/testing.md). Special cases of replication and storage.
+
 These are the exact rules, thresholds and earlier measurements of the storage layers.
 They moved here when [the manual was shortened](2140-a-short-manual.md), and describe commit 95771f2f.
 

@@ -1,5 +1,7 @@
 # 2145. Edge cases of media, WASI and S3
 
+> Decision, [testing](areas/testing.md). Edge cases of media, WASI and S3.
+
 These are the rules for unusual inputs, and what was measured or tried by hand.
 They moved here when [the manual was shortened](2140-a-short-manual.md), and describe commit 95771f2f.
 

@@ -1,5 +1,7 @@
 # Overload, viral objects and parked calls on a quiet machine
 
+> Decision, [testing](areas/testing.md).
+
 Admission had been rebuilt, but measured only on a few busy cores. These runs had the reference lab on a virtual machine of 32 cores (AMD EPYC, Zen 3) that ran nothing else.
 Each ran once with `--short --seed 9101`, on nodes that were still speeding up. The cores waited for the host for at most 3% of their time. No output was wrong.
 All are from before the cores went to the call with the least slack (7015905c) and before df2f3080 bounded a cold node's calls.

@@ -1,5 +1,7 @@
 # Peers, codecs and decoding once on a quiet machine
 
+> Decision, [testing](areas/testing.md).
+
 The machines were as in [2150](2150-overload-on-a-quiet-machine.md), and the lab had `--short --seed 9101`. No output was wrong.
 
 ## Thumbnails against sharp and nginx, at 9fb9df49

@@ -1,5 +1,7 @@
 # Goodput against the release
 
+> Decision, [testing](areas/testing.md).
+
 Each comparison alternates with 9bf91d57, three times, by the method of [1821](1821-goodput-after-the-codecs.md): four unshaped nodes of 6 cores, from disk, in windows of 8 s on nodes that were not yet steady.
 
 ## At ef3d3119

@@ -1,5 +1,7 @@
 # The runs that the manual gave
 
+> Decision, [testing](areas/testing.md).
+
 The manual had a section for each round of runs, so one figure stood in up to five places. It now has one table. These are its earlier runs, as they were written.
 
 ## Last measured

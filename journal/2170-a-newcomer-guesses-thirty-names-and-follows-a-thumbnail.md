@@ -1,5 +1,7 @@
 # A newcomer guesses thirty names, and follows a thumbnail
 
+> Decision, [testing](areas/testing.md).
+
 **Problem.** Those who named the classes cannot tell whether the names work. A reader who had seen none of the code wrote down what 30 randomly drawn classes of the server do,
 and then compared that with each class's own comment. The guesses and the scores are model-labelled, by the same model.
 

@@ -1,5 +1,7 @@
 # A sweep between two counts
 
+> Bug, [invocations](areas/invocations.md).
+
 **Problem.** Reading the newer tests for races found one that had never been seen to fail. `ShippedFunctionsOnAClusterTest` counted all rendition files before and after three calls, and expected one more.
 The test that runs just before it replaces a clip, and each node deletes that clip's renditions at its next sweep, which comes every 45 s.
 

@@ -1,5 +1,7 @@
 # Ratis runs over our own transport, behind a gate
 
+> Decision, [replication](areas/replication.md). Can Ratis be used as it comes? No. It lists each fault that we found, and our guard against it.
+
 ## The problem
 
 Ratis comes with gRPC and Netty transports. Either means a second port, a second kind of authentication and more threads.

@@ -1,5 +1,7 @@
 # A confirmed write was left in a deleted bucket
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A PUT that overlapped a DeleteBucket got 200. If the deleting node then died, the bucket stayed deleted with the object in it,

@@ -1,5 +1,7 @@
 # The SDK overtook open files
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** an outside test of commits.
 
 **How it showed.** A function opened a file with `O_TRUNC`, wrote `new;`, called `dw_append` on the same key and closed the file. It was told the size 9, succeeded,

@@ -1,5 +1,7 @@
 # Listings hid lost updates
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** two outside tests, of commits and of the core.
 
 **How it showed.**

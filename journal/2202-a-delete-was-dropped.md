@@ -1,5 +1,7 @@
 # A delete was dropped
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** A function found an object missing. A client put it, and then a flag. The function saw the flag, deleted the object and succeeded, and the object stayed.

@@ -1,5 +1,7 @@
 # A write in between let an older output in
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of commits.
 
 **How it showed.** A slow call read version 1 of a photo, and a quick one made the thumbnail of version 2. A client then changed the thumbnail's metadata, or deleted it. The slow call's thumbnail replaced it.

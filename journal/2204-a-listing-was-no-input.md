@@ -1,5 +1,7 @@
 # A listing was no input
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of commits.
 
 **How it showed.** Two calls built an index with `dw_list` and `dw_put`. The slow one replaced the index of the later listing.

@@ -1,5 +1,7 @@
 # An output was labelled with its maker's first look
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** A quick call tested for a photo at version 1, read version 2, and wrote the output. A slow call that had read version 1 then replaced it.

@@ -1,5 +1,7 @@
 # A commit landed in a new bucket of the same name
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** A function copied a private photo within its bucket. Before it ended, the bucket was emptied, deleted and made again as a public one. The copy appeared there.

@@ -1,5 +1,7 @@
 # A rename or an edit dropped an object's metadata
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of commits.
 
 **How it showed.** After `rename`, or a write into an existing file, `Content-Type`, `Content-Encoding` and `x-amz-meta-*` were gone.

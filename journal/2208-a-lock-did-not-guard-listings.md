@@ -1,5 +1,7 @@
 # A lock did not guard what was listed
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** Two programs each took a lock, saw by a listing that the other's copy was there, and deleted their own. Both copies were gone.

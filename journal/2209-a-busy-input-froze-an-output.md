@@ -1,5 +1,7 @@
 # A busy input froze an output of many
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** A function looked up 300 counters and put a summary. While a client kept putting one counter, every call but the first failed as `conflict`.

@@ -1,5 +1,7 @@
 # A deleted policy came back
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 DeleteBucketPolicy got 204, while a DeleteBucket at another node got 409 because of a racing PUT. The policy was then in force again, and strangers read the object.

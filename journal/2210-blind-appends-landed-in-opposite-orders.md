@@ -1,5 +1,7 @@
 # Blind appends landed in opposite orders
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** reading the code ([1590](1590-the-simulator-runs-the-real-commit.md)), and shown by an outside test: 48 calls that each appended to ten logs left four different orders.
 
 **Cause.** The rows of blind appends shared a key, and took their places when they were applied, not when they were decided. One append was enough: a call could read another's output, and still precede it in a log.

@@ -1,5 +1,7 @@
 # Locks left delete markers
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** In a bucket with versioning, each lock that a function took and removed left a delete marker, and the bucket could not be deleted.

@@ -1,5 +1,7 @@
 # A rendition missed its opener's write
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the clients.
 
 **How it showed.** A function replaced a watermark, opened a rendition that reads it, got the old one, and succeeded.

@@ -1,5 +1,7 @@
 # A later task read an older version
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** Two tasks of a fork read a rising counter, and returned 15 and 2. Tasks that ran in turn could not have.

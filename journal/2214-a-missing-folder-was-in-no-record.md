@@ -1,5 +1,7 @@
 # A missing folder was in no record
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of [2201](2201-listings-hid-lost-updates.md) and [2208](2208-a-lock-did-not-guard-listings.md).
 
 **How it showed.** `opendir` said that a folder was missing. A client put its first file, and the program replaced that, even under a lock.

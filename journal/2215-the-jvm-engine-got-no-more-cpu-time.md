@@ -1,5 +1,7 @@
 # The JVM engine got no more CPU time than native code
 
+> Bug, [continuations](areas/continuations.md).
+
 **This is only partly fixed.**
 
 **Found by** a campaign ([433](433-valid-scripts-failed-on-the-jvm-engine.md)): a script that fits its CPU limit natively fails as `cpu_limit` on the JVM engine.

@@ -1,5 +1,7 @@
 # A refused deletion erased a bucket's settings
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A DeleteBucket that raced with uploads got 409, and the bucket had lost its CORS rules and its policy.

@@ -1,5 +1,7 @@
 # A repeated CreateBucket succeeded without being published
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 It was found by reading. A creation that reached the map's group but too few mirrors got 504, and its repeat got 200 without touching the mirrors.

@@ -1,5 +1,7 @@
 # A multipart upload could end twice
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 An abort got 204 while a completion was copying the parts, and the completion then replaced the object. A completion that was sent twice made two

@@ -1,5 +1,7 @@
 # An error of I/O at a replica's opening discarded it, on every holder
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the disks filled three thin volumes for two seconds. Shards answered 503 for good, and `revive` found no copy, though the file systems had lost nothing. One failed read of a log on each node at a restart did the same.

@@ -1,5 +1,7 @@
 # Rot in entries that nobody needed discarded a sound state
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 An outside test of the disks flipped one bit in an old segment on each holder, and restarted the cluster. All three discarded their states. That closed segments were never scrubbed was known already.

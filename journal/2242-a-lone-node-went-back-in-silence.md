@@ -1,5 +1,7 @@
 # A lone node cut off saved writes, and served old values
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the disks flipped a bit in the last segment of a cluster of one, or failed one of Ratis's reads of it. The node was ready, logged nothing, and gave old values and 404.

@@ -1,5 +1,7 @@
 # A flipped bit in a blob file's header spread to every replica
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the store flipped a bit at offset 4 of a leader's blob file, and replaced the other two disks in turn. Both were sent the file, and the first read stopped all three replicas.

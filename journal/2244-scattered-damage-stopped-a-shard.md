@@ -1,5 +1,7 @@
 # One flipped bit on each of three disks stopped a shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the store damaged a different value on each holder. Every value had two sound copies, and the shard answered 503 for good.

@@ -1,5 +1,7 @@
 # Read errors that passed stopped shards until a restart
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the disks failed reads of table files for 2 s on all three nodes. Every object then got 503, and every health check 200.

@@ -1,5 +1,7 @@
 # A write that was refused during a long append wedged its node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the disks let a quota run out while a follower caught up. 150 s after there was room, the node's replicas were still closed.

@@ -1,5 +1,7 @@
 # A stalled disk took every carrier thread
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the disks stalled one node's writes while large objects were put through another. After 15 s the first node answered nobody, not even its health check.

@@ -1,5 +1,7 @@
 # A bad sector in a file's last copy blocked its shard's repair
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 An outside test of the disks failed one sector of a file's only copy. The rest of the file was never copied, the shard never got its third voter, and sound blocks nearby could not be read.

@@ -1,5 +1,7 @@
 # A silent disk was given up, and kept every thread that had touched it
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of the core made every call on a node's further disk hang. The node gave the disk up after 30 s, and a minute later had fetched none of its files.

@@ -1,5 +1,7 @@
 # One node's clock swept every multipart upload
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A node whose clock was eight days ahead began one upload, and every unfinished upload in the cluster lost its saved parts.

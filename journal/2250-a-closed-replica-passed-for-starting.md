@@ -1,5 +1,7 @@
 # A node with a closed replica said that it was starting
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of [closed replicas](2240-an-error-of-io-discarded-the-last-replicas.md) spoilt a log's last entry. The node's health stayed `starting`, and never said `damaged`.

@@ -1,5 +1,7 @@
 # `revive` took a damaged shard for one that had yet to begin
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test of [closed replicas](2240-an-error-of-io-discarded-the-last-replicas.md) spoilt a lone node's manifest. The shard was down, and `revive` said that no group needed it.

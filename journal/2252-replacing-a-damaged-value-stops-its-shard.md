@@ -1,5 +1,7 @@
 # Replacing a value that has no sound copy stops its shard
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 An outside test of [mending](2244-scattered-damage-stopped-a-shard.md) flipped a bit in a small object on a lone node. The other objects were served until that one was put again. The shard then stopped for good, and `revive` offered no copy.

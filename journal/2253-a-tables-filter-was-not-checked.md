@@ -1,5 +1,7 @@
 # Damage to a table's filter passed every check
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 We flipped a bit in some table of every replica on real nodes. One leader passed its check, its followers gave their damaged replicas up, and it then failed to send them its state, again and again.

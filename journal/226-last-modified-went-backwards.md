@@ -1,5 +1,7 @@
 # Last-Modified went backwards
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 After an overwrite through a node whose clock was 10 s slow, `If-Modified-Since` with the old version's date got 304. So it did after any overwrite within the same second.

@@ -1,5 +1,7 @@
 # A deletion that a revival had lost came back
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the operator's tools. A bucket was deleted while one node was down, and the cluster was revived from that node, so the bucket was back. It took 20 objects.
 Then an unrelated key was made through a compute node that had kept running. That deleted the bucket again, with all 20.
 

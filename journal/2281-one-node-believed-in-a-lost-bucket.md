@@ -1,5 +1,7 @@
 # One node went on believing in a lost bucket
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the operator's tools. A revival lost a bucket's creation. A compute node that had kept running still listed the bucket, and confirmed 20 puts to it.
 Once the bucket was made again they gave 404, and reached `recovered-ID` only after a restart. That node also obeyed a lost key and a lost public policy.
 

@@ -1,5 +1,7 @@
 # A node that was "drained" had the last copy of files
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools. Two disks were lost while a node was being drained. Its successor had a slightly longer log and few of the files, and `revive` picked it.
 `drain` then said that the node could be stopped, and `status` that all shards were whole. With the node wiped, 23 of 60 objects were gone.
 

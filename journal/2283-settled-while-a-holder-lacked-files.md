@@ -1,5 +1,7 @@
 # The cluster was settled while a holder lacked files
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools, with no fault. A node was stopped, missed 40 objects, and was started. For 3 s the cluster was settled while it had none of them.
 A rolling restart polls for just that, and would have taken the next node away.
 

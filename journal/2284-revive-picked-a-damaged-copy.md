@@ -1,5 +1,7 @@
 # `revive` picked a damaged copy, and overlooked sound ones
 
+> Bug, [media](areas/media.md).
+
 **Found by** outside tests of the operator's tools and of bad disks.
 
 - Two nodes were restored from backups, and one blob file of the third had a flipped bit. `revive` answered 200 three times, each time from that copy. 7 of 80 objects stayed unreadable, though both backups had them.

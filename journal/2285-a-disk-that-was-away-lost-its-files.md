@@ -1,5 +1,7 @@
 # The files of a disk that was away counted as lost
 
+> Bug, [store](areas/store.md).
+
 **Found by** two outside tests, of the core and of the operator's tools. One holder had missed some files, another had lost its further disk, and the third's was unmounted for 25 s.
 All three gave those files up. The disk came back, and the cluster was "whole" with one copy of them. The next planned replacement lost 18 of 60 objects.
 

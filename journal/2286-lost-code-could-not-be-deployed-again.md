@@ -1,5 +1,7 @@
 # Code that a revival had lost could not be deployed again
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** an outside test of the operator's tools. Three of five disks were lost. The catalog kept ten functions, and the shards lost both copies of the code of three or four.
 Deploying the same modules again answered 200, and their calls still failed as `timed_out`.
 

@@ -1,5 +1,7 @@
 # `init` on empty seeds founded a second cluster
 
+> Bug, [replication](areas/replication.md).
+
 **Found** as the remainder of [1545](1545-a-cluster-is-founded-only-on-request.md), and reproduced by an outside test. A seed started once without its volume, and got an `init`.
 It answered 404 for a saved object, and confirmed a put that vanished when the volume was back.
 

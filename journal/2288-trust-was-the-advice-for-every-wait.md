@@ -1,5 +1,7 @@
 # `trust` was the advice for every wait
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the operator's tools, in two forms.
 
 - One of three nodes was upgraded from 0.2.0. Its log and its status called the two running nodes "not answering", and offered `trust`. Nothing named their release.

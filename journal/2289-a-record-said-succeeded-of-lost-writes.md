@@ -1,5 +1,7 @@
 # A record said `succeeded` of writes that a revival had lost
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside check, and reproduced by an outside test. Twelve calls each appended to ten keys while a node slept. After a revival from that node, all twelve were left in part.
 Resent, ten of them answered `succeeded`, and listed writes that no longer existed.
 

@@ -1,5 +1,7 @@
 # Witnesses, and how many must answer
 
+> Decision, [replication](areas/replication.md). How is an old copy of a disk found out? Other nodes remember how far it had got.
+
 ## The problem
 
 A disk that was rolled back has forgotten votes and acknowledgements, and cannot know it. Others must remember for it, in

@@ -1,5 +1,7 @@
 # A copy onto itself undid confirmed tags
 
+> Bug, [clients](areas/clients.md).
+
 An outside test of the clients changed an object's tags while a copy onto itself ran. The old tags came back in 10 of 10 rounds.
 
 The gateway read the tags at the start and wrote them at the end, under the condition that the version was the same. Tags change without a new version, so the condition held.

@@ -1,5 +1,7 @@
 # A move onto itself deleted its objects
 
+> Bug, [clients](areas/clients.md).
+
 [A second look](1615-a-second-look-at-the-fixes.md) found it, and it was [left as a limit](1740-every-read-compares-the-buckets-id.md). `s3cmd mv --add-header` onto itself left 0 of 5 objects, and version 1 of `aws s3 mv --metadata` does the like.
 Each sends a valid copy onto itself and then a valid delete. Against a mock, those requests had the same headers as the ones of a change of metadata and a later delete.
 

@@ -1,5 +1,7 @@
 # Wrong wall clocks made lifecycle rules delete new objects
 
+> Bug, [store](areas/store.md).
+
 Outside tests showed two ways. A cluster of one whose clock was 60 days behind dated a put so, and a rule of 30 days deleted it once the clock was right. And a node that had once agreed with a majority of wrong clocks never asked again.
 By reading, a majority of clocks that jumped ahead would have expired everything. [Comparing clocks](1623-a-clock-that-is-behind-got-new-objects-deleted.md) cannot help when they are all wrong.
 

@@ -1,5 +1,7 @@
 # A new authority's list forgave a stolen node
 
+> Bug, [clients](areas/clients.md).
+
 An outside test followed the manual's change of authority after a revocation. The new authority's empty `revoked.pem` replaced the old one while nodes still trusted both, and the revoked node served again.
 Nodes wanted an authority for each list, but no list for each authority.
 

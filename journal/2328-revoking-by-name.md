@@ -1,5 +1,7 @@
 # A revocation missed certificates that its folder did not know
 
+> Bug, [clients](areas/clients.md).
+
 Earlier reviews left this open. `certs --revoke` listed the serial numbers in its folder, so on an old copy of that it succeeded and a later certificate still worked. Three fixes had tried to notice the loss, and a whole old copy cannot be noticed.
 
 The list now also revokes the name, in an extension. Each revocation begins a generation, which later certificates carry in the high bits of their serial numbers. All the code that tracked lost numbers is gone, and its tests now require that the stolen certificate fails.

@@ -1,5 +1,7 @@
 # A variable became the owner's token
 
+> Bug, [clients](areas/clients.md).
+
 An outside test of the manual wrote `auth.token = $driftwood_token` and `{{ driftwood_token }}`. The node served with that text as its token. `data-$HOSTNAME` and `~driftwood/data` became folders.
 The check knew a few forms, and looked only at the settings' file.
 

@@ -1,5 +1,7 @@
 # An invalid module left the native sandbox
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A module with bytes after one function's `end` was deployed. It read a deleted object that an earlier call had seen, then the node's own

@@ -1,5 +1,7 @@
 # A function made the stack overflow inside the node's own code
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A function on the JVM engine recursed with large frames and opened a file at the end of its thread's stack. The error hit the initialiser

@@ -1,5 +1,7 @@
 # A gateway's wrong clock starved rivals for a key
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside check of recorded histories. Six clients appended to one key, and one gateway's wall clock was moved by 60 s. Ahead, all 18 of its calls got 429. Behind, 14 of 17 calls at the other gateways were refused or failed.
 
 **Cause.** A call's rank in a key's queue, and the age by which one round gives way to another, were its gateway's wall clock.

@@ -1,5 +1,7 @@
 # Readers under locks shut out a key's writers
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of commits. 48 clients called a function that took a lock of its own and read shared settings. All 10 puts and deletes of the settings got 503 or 504 after 7 s.
 
 **Cause.** The rows of checks overlap, so the key was never free. A writer reserved its key only against blind appends, and checks passed every reservation.

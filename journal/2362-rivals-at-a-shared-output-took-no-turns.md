@@ -1,5 +1,7 @@
 # Rivals at a shared output took no turns
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of commits. 128 clients called a function that put an object of its own and `data/latest`. 5% to 8% of the accepted calls failed, and half of a client's puts of `data/latest` got 503 or 504.
 
 **Cause.** A commit that only replaces keys queued at the least of them, which nobody shared. The calls were accepted with their plans, and then gave way to one another without any order.

@@ -1,5 +1,7 @@
 # Writers who take no turns spoilt slow turns
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** CI, where `CampaignTest` had one of 284 accepted calls fail with a majority. That run kept no trace, so its cause is not known.
 
 We ran the same campaign on three cores, and logged each acceptance, turn and step. One call failed as `conflict`, after the power cut. It and most of the slowest that were sent after the cut had the same story:

@@ -1,5 +1,7 @@
 # Calls with many effects were accepted, and failed together
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of overload. Of 600 calls that arrived at once and each looked up 5,000 objects, 143 were accepted and all failed as `timed_out`. With 1,000 small writes each, 563 of 600 failed.
 
 **Cause.** Admission prices a call by its own CPU time, so effects are free. Only a wait for a core or a key deferred acceptance. The accepted calls advanced side by side.

@@ -1,5 +1,7 @@
 # A starved shard failed calls early, and rivals were blamed for slow shards
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** running `CampaignTest` twice with its five nodes on two cores. 23 of 835 and 12 of 823 accepted calls failed with a majority. An outside check of histories had also seen `conflict` for calls whose shard had been silent for 30 s.
 
 **Cause.** Nodes with 33% to 40% of a core called themselves starved, mostly for 1 to 20 s at a time. Home then kept back two slowest commits, and gave up on every call at 10 s.

@@ -1,5 +1,7 @@
 # A small module could keep the compiler busy for an hour
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A random module of 160 KB kept clang busy for over a minute a file. By reading, each file had 100 s and then 300 s more, and the module an hour.

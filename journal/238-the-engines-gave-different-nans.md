@@ -1,5 +1,7 @@
 # The engines gave different NaNs, so a replay could fail half way
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A function printed the mean of no items between two appends. Replayed on the other engine it printed the other sign, and failed as `replay_diverged`.

@@ -1,5 +1,7 @@
 # The JVM engine miscompiled a branch to a function's own label, and refused some valid modules
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A function that returns 42 natively returned 7 on the JVM engine. Others like it failed to deploy, as did one whose unreachable code had nested conditionals.

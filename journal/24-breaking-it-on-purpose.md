@@ -1,5 +1,7 @@
 # The system is broken on purpose by an agent, not by switches
 
+> Decision, [testing](areas/testing.md). Can the checker fail? It catches six deliberate breakages, and missed four at first.
+
 ## The problem
 
 A checker that has never failed proves nothing. Six breakages must each be caught, and none may be reachable in a release.

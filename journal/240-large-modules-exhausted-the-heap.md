@@ -1,5 +1,7 @@
 # Large modules exhausted the heap, when deployed and when called
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 24 valid deployments of 60 MiB at once killed a node of 3 GiB. Deployed in turn and then called once each, they ran it out of heap too.

@@ -1,5 +1,7 @@
 # Folders of format V40 were refused, and its log entries had other effects
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading, once 38cb58ed counted as a release.
 
 **How it showed.** `FormatVersion` listed only V37 as released, so a node did not start on a folder of V40. Listing V40 would have been worse than that.

@@ -1,5 +1,7 @@
 # `backup --keep` deleted content of the backup that it kept
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools.
 
 **How it showed.** Eight `--part` runs began together, and `backup --keep 7` followed. All exited with 0, and 24 of 200 files were gone. With one machine's clock 30 s fast it was 66.

@@ -1,5 +1,7 @@
 # A restore mixed two backups
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools.
 
 **How it showed.** A restore of Tuesday's backup was stopped, and one of Monday's then said "is restored". Of 400 objects, 34 gave 404 and 33 had Tuesday's bytes.

@@ -1,5 +1,7 @@
 # Sends that `undelete` and `restore` had given up on undid later writes
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools.
 
 **How it showed.** With one of three nodes paused, `undelete` succeeded through the others. Twelve puts were confirmed, the node resumed, and four of them were undone.

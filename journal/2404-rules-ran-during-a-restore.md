@@ -1,5 +1,7 @@
 # Lifecycle rules ran during a restore, which could then not be resumed
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools.
 
 **How it showed.** A restore was stopped while it deployed functions. Old versions expired, and every later run failed with "this cluster has another photos/k00 than the backup".

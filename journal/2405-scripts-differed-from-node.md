@@ -1,5 +1,7 @@
 # Scripts' globals and modules differed from Node's
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found** by an outside test of scripts, and then by comparing each with Node on seeded inputs. Of 1,350 such inputs, 728 gave another result, and none does now.
 
 | What showed | Cause | Fix |

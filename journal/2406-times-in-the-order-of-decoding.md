@@ -1,5 +1,7 @@
 # `preview` gave another frame of a clip that was copied from AVI
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of media.
 
 **How it showed.** Rising times gave the frames 0, 4, 2, 1, 3, and a moving preview failed as corrupt.

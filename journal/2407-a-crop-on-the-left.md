@@ -1,5 +1,7 @@
 # What a stream crops on its left was shown
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of media: a clip of 240 pixels gave a preview of 280.
 
 **Cause.** FFmpeg rounds that crop down to keep its rows aligned, unless it is given `AV_CODEC_FLAG_UNALIGNED`.

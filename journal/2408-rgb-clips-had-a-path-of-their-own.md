@@ -1,5 +1,7 @@
 # An RGB clip's limited range was ignored
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of media: white was 235, and black 16.
 
 **Cause.** Clips had three branches of their own for RGB, and none looked at the range.

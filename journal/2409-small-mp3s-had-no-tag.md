@@ -1,5 +1,7 @@
 # An MP3 below 64 kbit/s was late, and too long
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of media: the sound came up to 138 ms late.
 
 **Cause.** LAME leaves out the tag that names its delay if that does not fit into one frame.

@@ -1,5 +1,7 @@
 # A HEIC or AVIF whose alpha has another size was refused
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of media. libheif reads such files. Its release 1.15.1 drops the alpha, and its later source scales it.
 
 **Cause.** A check took it for damage.

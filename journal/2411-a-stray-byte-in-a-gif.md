@@ -1,5 +1,7 @@
 # A GIF was refused for a stray byte after its last frame
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of media. FFmpeg and libvips read it.
 
 **Cause.** Any unknown record was an error.

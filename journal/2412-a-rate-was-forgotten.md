@@ -1,5 +1,7 @@
 # A trigger's rate was forgotten whenever its queue was empty
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found** by an outside test of the core. With a rate of 0.2, twenty writes half a second apart gave 9 and 14 invocations in 11 s.
 
 **Cause.** A node dropped what it knew of a trigger's last turn as soon as no event waited, and a first turn was free.

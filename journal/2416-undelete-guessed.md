@@ -1,5 +1,7 @@
 # `undelete` guessed when the version of that time was gone
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the clients. It put back an older version, or hid an object that had existed, and reported success.
 
 **Cause.** It took the newest version from before that time, and never asked whether that was still current then.

@@ -1,5 +1,7 @@
 # A restore gave the old ids to other versions
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools. A key had versions 2 and 3, and after a restore `versionId=2` gave the bytes of 3.
 
 **Cause.** A new cluster numbered them from 1.

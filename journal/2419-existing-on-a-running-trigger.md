@@ -1,5 +1,7 @@
 # `existing` on a running trigger acted twice on every version
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found** by outside tests of the core and of the operator's tools. A log had 21 lines for 11 versions. A restored trigger did the same when its `PUT` was repeated.
 
 **Cause.** A walk takes all that was written before it began, whether or not the trigger has acted on it.

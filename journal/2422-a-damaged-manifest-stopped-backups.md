@@ -1,5 +1,7 @@
 # A damaged manifest stopped every later backup
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools.
 
 **Cause.** A run read the newest manifest for its cluster's id.

@@ -1,5 +1,7 @@
 # On full disks, a delete in a bucket with versioning got 507
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the clients. The manual says that deletes still work.
 
 **Cause.** A marker frees nothing, so it was kept out of the disk's reserve.

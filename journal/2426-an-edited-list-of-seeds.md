@@ -1,5 +1,7 @@
 # An edited list of seeds voided the founding mark
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by a test of the mark. With their volumes missing and their list in another order, the seeds founded a second cluster.
 
 **Cause.** The mark counted only for the same text of the list.

@@ -1,5 +1,7 @@
 # A test of revivals stopped a node before its first entry
 
+> Bug, [testing](areas/testing.md).
+
 **Found** by the suite. `RebootsTest` once found a second shard without a copy.
 
 **Cause.** Most likely the test. It waited for one shard's write, and stopped the only survivor of two other shards, which elect their first leaders in their own time. An empty log is rightly no copy.

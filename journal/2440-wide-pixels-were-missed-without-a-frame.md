@@ -1,5 +1,7 @@
 # Wide pixels and crops were missed where no frame was decoded
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the clients. An earlier one of the media functions had noted the crop.
 
 **How it showed.** A DVD's or a camcorder's 16:9 clip got storyboard tiles of 4:3, a playlist that named other sizes than its segments had,

@@ -1,5 +1,7 @@
 # A sound track failed every segment, or lost its end
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the clients.
 
 **How it showed.** A clip whose sound track had no packet, or was DTS, got its playlists and then 422 for each segment. A WebM without a length, whose

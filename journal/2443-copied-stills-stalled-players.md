@@ -1,5 +1,7 @@
 # Copied video with long frames stalled players
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the clients, in Chromium and hls.js: a screen recording or slides in H.264 stopped, or never began. The same video in Matroska played.
 
 **Cause.** Players take a frame of over 100 ms for a hole. Encoding repeats such a frame, but the decision to copy never looked at the times of frames.

@@ -1,5 +1,7 @@
 # Sound was repeated or skipped between segments
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the clients, which located a source's noise in the stream: 45 ms were repeated in a fragmented MP4, 2 to 4 ms at the cuts of Chromium's own recordings,
 and 4 to 8 ms where the sound's clock drifted by 0.2%. FLAC in Matroska, whose times are rounded, turned out to click too.
 

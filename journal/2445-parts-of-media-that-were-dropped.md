@@ -1,5 +1,7 @@
 # Rare primaries in HDR, and other parts that were dropped
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside review of this journal, in entries 1580 and 1582.
 
 **HDR with primaries other than BT.709, P3 and BT.2020** was taken for BT.709, so its colours were wrong. The tone mapping now has a matrix for each of H.273's, computed from its chromaticities.

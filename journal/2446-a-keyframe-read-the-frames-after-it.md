@@ -1,5 +1,7 @@
 # A preview of a keyframe read the frames after it
 
+> Bug, [media](areas/media.md).
+
 **Found by** `PreviewTest.readsASmallPartOfALargeClip`: 4.2 MB were read where 2.8 are allowed.
 
 **Cause.** To notice a clip whose times are those of decoding, a preview reads up to 17 frames on, until times go back. Without B-frames they never do.

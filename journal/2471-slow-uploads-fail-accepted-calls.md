@@ -1,5 +1,7 @@
 # Slow uploads make accepted calls fail
 
+> Bug, [load](areas/load.md).
+
 **Found** by an outside test of overload. With 100 uploads at 80 KB/s on each node of 2 GiB, 20 of 20 calls that write 300 KB failed as `timed_out`. With 40 uploads all succeeded.
 
 **Cause.** Functions' writes and clients' uploads share one budget in `ObjectWriter`, of about 80 places. An upload above 64 KiB/s keeps its place to its end, and admission does not see that budget.

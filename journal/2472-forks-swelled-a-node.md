@@ -1,5 +1,7 @@
 # Forks took a node past its memory
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found** by an outside test of overload. Eight clients called a function that forks with a heap of 2 to 30 MiB. A node of 1,024 MiB reached 1,159 and 1,180 MiB, against 832 without the fork.
 
 **Cause.** Each fork encoded its continuation into a direct buffer, and the C library kept about 400 MiB of those after they were freed.

@@ -1,5 +1,7 @@
 # Eased tests, read again
 
+> Bug, [testing](areas/testing.md).
+
 A review had listed the tests that were eased or deleted since 9bf91d57. Somebody who changed none of them held each item of that list against 009db39a.
 This is from reading alone, and no test was run. The list came from the journal and the names of deleted tests, so it may miss some.
 

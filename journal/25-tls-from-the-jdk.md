@@ -1,5 +1,7 @@
 # TLS comes from the JDK, and peers are known by name
 
+> Decision, [clients](areas/clients.md). The JDK's TLS, or BoringSSL? The JDK's, for 5% to 20% more on bulk bytes.
+
 ## The problem
 
 Everything between nodes, consensus included, uses one transport, so TLS goes in one place. The questions were which

@@ -1,5 +1,7 @@
 # Repeated names in SignedHeaders killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Fifteen requests of 24 KB, without credentials, ended a node with `OutOfMemoryError`. A body of 2 MB that was all XML namespaces cost 3.7 s of CPU.

@@ -1,5 +1,7 @@
 # An image of the data's file system passed for a power cut
 
+> Bug, [replication](areas/replication.md).
+
 **Found** as the remainder of [158](158-what-cannot-be-told-apart.md), and reproduced by an outside test. A cluster of one was imaged, grew to three, and saved a write. With the others down, the founder
 rebooted on its image, served the old value, and confirmed a put alone. Images of a node and its witness did the same, as did one image whose witness had lost its disk.
 

@@ -1,5 +1,7 @@
 # A disk that came back ended its node's drain
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the operator's tools. A draining node's further disk was unmounted, and had the last copies of some files. The drain rightly waited. A second after the disk was mounted again, it said
 that the node could be stopped. With the node wiped, 9 of 60 objects were gone.
 

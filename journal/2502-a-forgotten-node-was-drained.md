@@ -1,5 +1,7 @@
 # A node that was down and forgotten counted as drained
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the operator's tools. A node that was down had the last copies of some files. `drain` waited until `cluster.lost_after`, and then exited with 0. The status advised writing those objects again.
 
 **Cause.** The command took a node that the status no longer listed for drained. Its comment said that the map forgets drained nodes, but the map forgets only lost ones, whose files nobody has confirmed.

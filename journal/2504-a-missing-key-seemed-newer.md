@@ -1,5 +1,7 @@
 # A call that had found a key missing overwrote a confirmed write to it
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core, with no fault. Call A made a key in a commit of many keys. Call B found it missing while A's round was open, looked again after A had succeeded, and wrote a default.
 B was not run again, and A's content was gone.
 

@@ -1,5 +1,7 @@
 # A fork whose input kept changing ran three times, and timed out
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** an outside test of the core, with no fault. 32 tasks each looked up an object that a client rewrote twice a second, and computed for 8 s in all. On nodes of one core every call failed as `timed_out`.
 
 **Cause.** The fix of [2213](2213-a-later-task-read-an-older-version.md) checked the tasks only when all had ended, ran the outdated ones again side by side, and only then in turn.

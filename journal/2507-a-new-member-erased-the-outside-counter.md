@@ -1,5 +1,7 @@
 # A new member erased the counter that would catch its predecessor's image
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of [2500](2500-an-image-passed-for-a-power-cut.md). The founder's folder was emptied after the cluster had grown, and it joined again. When its first image was later put back, it served an old value.
 
 **Cause.** The file outside the data folder had one line, for the present member.

@@ -1,5 +1,7 @@
 # The guard against moves onto themselves stopped ordinary deletes
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of [2610](2610-a-rule-for-moves-onto-themselves.md). After `s3cmd modify -r`, `s3cmd del -r` exited with 0 and deleted nothing. After a file's time had changed, `rclone sync` could not delete it for two minutes.
 
 **Cause.** Both send just what a move sends. s3cmd also prints no error that a batch gives for a key.

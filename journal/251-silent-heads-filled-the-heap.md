@@ -1,5 +1,7 @@
 # Strangers' silent requests filled the heap
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 About 320 silent connections, each with 5,300 tiny headers, killed a node of 1 GiB that allows 3,700. Many parameters, pipelined requests and unfinished forms also held far more than the 12 KiB that a connection was budgeted.

@@ -1,5 +1,7 @@
 # `mc mv` deleted an object that it moved onto itself beside another
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of [2610](2610-a-rule-for-moves-onto-themselves.md). `mc mv -a x d/0.txt d/` deleted `d/0.txt`, and exited with 0.
 
 **Cause.** mc ends all its moves with one batch, and a batch with any unmarked object passed for the emptying of a folder.

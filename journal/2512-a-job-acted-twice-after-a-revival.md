@@ -1,5 +1,7 @@
 # A job acted twice after a revival
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the fixes to revivals. Six objects were rewritten, and a job acted on them. A revival took them back to their earlier versions, and the job's second walk acted on them again.
 
 **Cause.** A lost delivery is found by a name that had the object's version in it. That is right for a trigger, but a job acts once on each object.

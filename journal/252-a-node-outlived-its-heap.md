@@ -1,5 +1,7 @@
 # A node that had run out of memory stayed alive and silent
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 After an `OutOfMemoryError` a node answered nothing and did not exit, so no supervisor would have restarted it.

@@ -1,5 +1,7 @@
 # Damage that hid the same keys on every holder stopped their shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was left open by [the mending of states](2244-scattered-damage-stopped-a-shard.md). One flipped bit in a lone node's manifest, or in a table's index, took a whole shard for good. So did one in each holder's.

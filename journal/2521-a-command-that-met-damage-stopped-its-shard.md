@@ -1,5 +1,7 @@
 # A command that met a damaged value stopped its shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 An outside test [put a damaged object again](2252-replacing-a-damaged-value-stops-its-shard.md) on a lone node, and lost the whole shard. [Parity](2520-a-state-restores-its-own-pages.md) now mends that flipped bit. This is about damage beyond its reach.

@@ -1,5 +1,7 @@
 # One flipped bit in a lone node's log cost all later writes
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by asking which bytes of a lone node [the state's parity](2520-a-state-restores-its-own-pages.md) leaves bare.
 
 **Cause.** Until a state is flushed, for up to 30 s and for as long as the node is then stopped, its last entries are only in the log. After a bad one the shard [stays down](2242-a-lone-node-went-back-in-silence.md), and a revival gives up the rest.

@@ -1,5 +1,7 @@
 # One flipped bit in a small file took a whole node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 We flipped bits in the files of real nodes that belong to no replica. With one in `map`, a lone node stayed `joining` for good. One in `identity` made a node a new member, with all its replicas retired.

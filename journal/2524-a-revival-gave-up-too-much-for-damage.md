@@ -1,5 +1,7 @@
 # A revival gave up too much for a little damage
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading what the fix that made `revive` check its copies had left.
 
 **Causes.** Any sound copy ranked above any damaged one, so one bad block could cost a month of writes. A copy whose manifest was bad was not offered at all, and neither was a running replica that had stopped at a command which it could not apply.

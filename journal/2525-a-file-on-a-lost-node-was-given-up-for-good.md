@@ -1,5 +1,7 @@
 # A file that only a lost node had was given up for good
 
+> Bug, [store](areas/store.md).
+
 **Found** by reading. The search for a file that no voter has skips the nodes that are declared lost.
 
 **Cause.** That is right, since they may never answer. But the verdict outlived its premise. When such a node came back with the only copy, nobody looked again until a read or a scrub missed the file.

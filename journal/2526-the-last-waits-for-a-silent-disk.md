@@ -1,5 +1,7 @@
 # A silent disk could still hold an upload, the collector and the map
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading, as leads of an outside test of the disks and of [the fix for silent extra disks](2249-a-silent-disk-kept-its-callers.md).
 
 **Cause.** Three calls to an extra disk ran on their callers' threads, so giving the disk up did not free those: the deletion of a detached file, a read of a draft, and repair's look at the free space.

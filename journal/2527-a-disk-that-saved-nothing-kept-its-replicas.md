@@ -1,5 +1,7 @@
 # A disk that saved nothing kept its replicas
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by an outside test of the disks. A node whose disk stayed read-only or stalled was not replaced after six times `cluster.lost_after`, though there was a spare node. Its shards had two working copies for as long as nobody drained it.
 
 **Cause.** Only silence and a lack of CPU made a member unfit, and this one answered.

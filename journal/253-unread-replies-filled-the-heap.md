@@ -1,5 +1,7 @@
 # Listings and records that were never read killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 105 unread listings, without credentials, killed a node of 1 GiB. So did about 600 slow readers of an invocation's record, on one of 3 GiB.

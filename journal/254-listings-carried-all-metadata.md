@@ -1,5 +1,7 @@
 # Four listings of objects with much metadata killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 With 2,200 empty objects of 900 metadata names each, four listings at once ended a node of 1 GiB.

@@ -1,5 +1,7 @@
 # One upload form or one presigned URL shut out the owner
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Beside 170 silent forms, or 560 unread downloads of one presigned URL, the owner got 503 and functions failed. Strangers could also shut one

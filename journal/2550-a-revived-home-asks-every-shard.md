@@ -1,5 +1,7 @@
 # A revived home ran lost invocations again
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside check, and reproduced by an outside test. Twelve calls each appended to ten keys while a node slept. After a revival from that node they were resent, and two wrote twice.
 
 **Cause.** A revived home took an id that it did not know for a new one, and an unfinished invocation for one that had not written.

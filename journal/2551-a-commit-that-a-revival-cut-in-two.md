@@ -1,5 +1,7 @@
 # A call in mid-commit succeeded without all its writes
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** reading, after [2289](2289-a-record-said-succeeded-of-lost-writes.md).
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A silent shard let a record pass for a success
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** reading the gateway's check of a record. If a revived shard did not say within 2 s whether it had a write, the record was shown as it stood, which was `succeeded`.
 
 **Cause.** No answer was taken for "not lost".

@@ -1,5 +1,7 @@
 # A revival from a banned disk gave lower versions (partly mended)
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside check of [1547](1547-epochs-without-a-clock.md), which had taken the clock out. A revival that knew nothing of an earlier one was the lower whenever its lane was, and the same beyond eight lanes.
 
 **Cause.** Nothing on a banned disk depends on the first revival. Only the time does.

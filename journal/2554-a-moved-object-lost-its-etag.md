@@ -1,5 +1,7 @@
 # An object that moved to `recovered-ID` got a new version, time and ETag
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside check of [1548](1548-an-object-belongs-to-its-buckets-id.md).
 
 **Cause.** The move was a plain put. It also went through a key's old versions from the newest on, which turned their order round.

@@ -1,5 +1,7 @@
 # After a restore, a revival gave out lost versions again
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools. A cluster was revived, backed up, and restored into a new one. When that was revived too, 24 of 24 keys got the numbers of their lost writes.
 
 **Cause.** A restored key [begins above its old numbers](2417-a-restore-gave-ids-out-again.md), which after a revival lie in a later epoch than the new cluster's. Its own revival then had nothing to jump over.

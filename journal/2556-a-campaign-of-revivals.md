@@ -1,5 +1,7 @@
 # A campaign of revivals, and banned nodes that stayed voters
 
+> Bug, [testing](areas/testing.md).
+
 **The problem.** No campaign revived a shard, and the bugs that outside tests found there needed a node that outlived the revival, or a drain.
 
 **The campaign.** `RevivalCampaignTest` has five storage nodes and a compute node. Calls and a trigger append to ten logs while one node is down, one is drained, and two lose their disks.

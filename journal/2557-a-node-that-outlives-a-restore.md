@@ -1,5 +1,7 @@
 # A node that outlives a restore stops shards that moved or split (open)
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test: see [688](688-a-later-map-founded-shards-empty.md). It had lost its expected failure when `revive` without names became the cure.
 
 **Cause.** Every node adopts any map with a higher epoch, and the map's group then commits it. Nothing in a map says which history it is from.

@@ -1,5 +1,7 @@
 # Small wrong answers of the gateway
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 1. An object put with `Content-Encoding: aws-chunked,<TAB>gzip` answered 500 for ever.

@@ -1,5 +1,7 @@
 # A node with the least memory did not start
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 With `memory = 512m`, which the documents allow, a node refused to start and advised the command that had been used.

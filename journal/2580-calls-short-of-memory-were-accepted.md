@@ -1,5 +1,7 @@
 # Calls that were short of memory were accepted, and timed out (partly mended)
 
+> Bug, [load](areas/load.md).
+
 **Found** as a lead by an outside test of overload. Sixty clients called a fork with 24 MiB of results, on a node of 1 GiB that has room for one or two. 48 of 60 calls were accepted and failed as `timed_out`.
 
 **Cause.** A wait for memory did not defer a call's acceptance. And each call took a part of what it needed, until none could go on. One was then evicted every 200 ms, and what that freed went to whichever asked next.

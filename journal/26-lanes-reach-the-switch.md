@@ -1,5 +1,7 @@
 # Lanes reach the switch
 
+> Decision, [clients](areas/clients.md). How do commits get past bulk transfers on a full uplink? Packets are marked for the switch.
+
 ## The problem
 
 Each lane has its own connections, so consensus never waits behind a bulk transfer inside a node. It still did in the

@@ -1,5 +1,7 @@
 # A move onto itself by an unknown tool deleted its objects
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** a review of [entry 2321](2321-a-move-onto-itself-deleted-objects.md). Its guard knew three user agents, and measured its window between two nodes' wall clocks.
 
 **Cause.** Such a move is a valid copy onto itself and a valid delete. The guard went by who sent them, and not by what was sent.

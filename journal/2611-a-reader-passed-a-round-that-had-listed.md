@@ -1,5 +1,7 @@
 # A lock's listings were checked before its commit, and not with it
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** the author of [entry 2208](2208-a-lock-did-not-guard-listings.md), by reading.
 
 **How it showed.** A run under a lock stages its rows, lists again, and is then decided. A client put a file into the folder between the last two steps, and then read the run's index, which was still the old one.

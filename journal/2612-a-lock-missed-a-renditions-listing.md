@@ -1,5 +1,7 @@
 # A lock did not guard what a rendition had listed
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** the author of [entry 2212](2212-a-rendition-missed-its-openers-write.md), by reading. A run under a lock opened a contact sheet of a folder, a photo was added, and the run committed the old sheet.
 
 **Cause.** The opener took over the rendition's look-ups, but not its listings, since those were made under other grants.

@@ -1,5 +1,7 @@
 # `undelete` hid an object whose old versions were all gone
 
+> Bug, [store](areas/store.md).
+
 **Left by** [entry 2416](2416-undelete-guessed.md). An object whose versions up to that time had all expired looked like one that was made later, so it was hidden, and the command reported success.
 
 **Fix.** A version now says whether its key had an older one when it was made. If the oldest that is kept says so, the object is named and left alone. Backups carry that.

@@ -1,5 +1,7 @@
 # Three corners of S3
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of the clients, as leads.
 
 | What showed | Cause | Fix | Test |

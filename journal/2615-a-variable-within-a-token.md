@@ -1,5 +1,7 @@
 # A variable within a token was not noticed
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** a review of [entry 2329](2329-a-variable-became-the-token.md). A node started with the token `prod-$VAR`, `$VAR-production` or `$A$B`, which anybody who has seen the template can guess.
 
 **Cause.** In a secret, most forms of a variable counted only as the whole value.

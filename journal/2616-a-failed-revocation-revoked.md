@@ -1,5 +1,7 @@
 # `certs --revoke` failed, and had revoked all the same
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** a review of [entry 2328](2328-revoking-by-name.md), on a copy of the authority's folder from before the node's first certificate.
 
 **Cause.** The names were checked after the list had been written.

@@ -1,5 +1,7 @@
 # More of scripts' globals and modules differed from Node's
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** outside tests of scripts, and then by giving each method seeded arguments in all of its forms. [Entry 2405](2405-scripts-differed-from-node.md) had tried only the usual ones.
 
 | What showed | Cause |

@@ -1,5 +1,7 @@
 # Parts of media were dropped without a word
 
+> Bug, [media](areas/media.md).
+
 **Left by** [entry 2445](2445-parts-of-media-that-were-dropped.md), and by the limits.
 
 | What showed | Fix | Test |

@@ -1,5 +1,7 @@
 # JSON with a byte order mark was refused
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of the manual. A file that Notepad or PowerShell had saved got "Unexpected character", as a body and as a command's arguments.
 
 **Cause.** The bytes were decoded before the parser saw them, and it passes over the mark only in bytes.

@@ -1,5 +1,7 @@
 # `undelete` took a version that had come back for current all along
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools. Put v1 and v2, note the time, delete v2 by its id, and put v3. `undelete` restored v1, and reported success.
 
 **Cause.** A version that becomes current again forgot when it had been replaced.

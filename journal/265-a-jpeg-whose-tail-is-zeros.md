@@ -1,5 +1,7 @@
 # A JPEG whose tail is zeros got an invented lower part
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A photograph whose last 40% was zeros, as an interrupted copy leaves it, succeeded with made-up pixels. So did some with a hole of zeros

@@ -1,5 +1,7 @@
 # The simulator could not see slow commits
 
+> Bug, [testing](areas/testing.md).
+
 **Found by** a review of why four attempts had not made outcomes punctual. A simulated message took 0.2 s at most, commits took no time, and a heartbeat accepted every send that was not in a queue.
 
 **Change.** Each simulated shard has a log with one entry in flight, so a command takes between one and two commits. A command whose caller gives up is committed all the same.

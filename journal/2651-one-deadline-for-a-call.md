@@ -1,5 +1,7 @@
 # Each step of a call had its own timeout
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** outside checks of recorded histories, which saw outcomes after up to 57 s on slow disks.
 
 **Cause.** A step got 6 s and the router 2.5 or 10 s, so attempts abandoned commands that were succeeding, and sent them again behind themselves. Nothing looked at the time before Decide.

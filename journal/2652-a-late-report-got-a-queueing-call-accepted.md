@@ -1,5 +1,7 @@
 # A late report, or a lapsed turn, got a queueing call accepted
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** [the simulator](2650-the-simulator-could-not-see-slow-commits.md), in the search for why 0.5% to 5.5% of accepted calls failed on busy cores.
 
 **Cause.** A gateway that had not heard of its attempt after 600 ms took it for lost, and had the send accepted. A report is due after 375 to 575 ms, so on busy nodes whole queues were accepted.

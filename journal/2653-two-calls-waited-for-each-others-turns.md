@@ -1,5 +1,7 @@
 # Two calls waited for each other's turns
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** the simulated storm `LOCKING` with seed 163, which never ended once [the waits had changed](2651-one-deadline-for-a-call.md).
 
 **Cause.** A call that holds one key waits at another only for a younger holder, or for one that is committing. Any row at the key passed for that commit. With a third call's leftover check there, two calls each waited for

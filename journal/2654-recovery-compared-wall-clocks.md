@@ -1,5 +1,7 @@
 # Recovery compared two machines' wall clocks
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** reading, after [a wrong clock had starved a key's rivals](2360-a-wrong-clock-starved-other-gateways.md).
 
 **Cause.** Home compared a request's date with its own start, to count a first election against the call, and with its own boot, to excuse an attempt that a power cut had killed.

@@ -1,5 +1,7 @@
 # What the campaigns still fail (open)
 
+> Bug, [testing](areas/testing.md).
+
 **Found by** tracing `CampaignTest`, to learn why CI had once seen 283 of 284 calls succeed. Three runs passed. They had seven failed calls, all around a lost majority and so excused, and we had a trace of five.
 At least three of those five lost a shared log after their plans, on cold nodes where one more run and its commit took seconds. Whether CI's call went that way is not known.
 

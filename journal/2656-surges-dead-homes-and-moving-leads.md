@@ -1,5 +1,7 @@
 # Surges, dead homes and moving leads (open)
 
+> Bug, [load](areas/load.md).
+
 **Found by** a review of the known bugs. None of these is mended.
 
 **A surge makes ordinary calls late.** That [was measured](1762-a-surge-on-four-cores.md) with three nodes on four cores. We read the admission's code, and did not repeat the measurement.

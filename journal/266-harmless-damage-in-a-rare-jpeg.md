@@ -1,5 +1,7 @@
 # Harmless damage was refused in CMYK, RGB and arithmetic JPEGs
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Without their end marker, or with 100 zeros before it, they were `bad_media`. So was a progressive JPEG without its end marker, when it shrank eightfold.

@@ -1,5 +1,7 @@
 # A cropped WebP lost its picture, and a narrow one turned green
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 With `cover` or `crop`, a lossy WebP with soft transparency came out nearly blank. One that was 1 or 2 pixels wide came out green.

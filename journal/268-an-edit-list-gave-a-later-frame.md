@@ -1,5 +1,7 @@
 # With an edit list, a preview gave a later frame
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Every time before a cut gave a frame from after it. An edit that began on a leading frame of an open group was one frame late. A clip of five frames with negative offsets gave frame 0 for frame 1.

@@ -1,5 +1,7 @@
 # A put ignored `X-Driftwood-If-Version`
 
+> Bug, [clients](areas/clients.md).
+
 **Found** by an outside test of the clients.
 
 **How it showed.** With a stale version, a put, a completion and a batch delete got 200, and replaced or deleted a newer write.

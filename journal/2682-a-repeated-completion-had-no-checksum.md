@@ -1,5 +1,7 @@
 # A repeated completion's reply had no checksum
 
+> Bug, [clients](areas/clients.md).
+
 **Found** by an outside test of the clients.
 
 **Cause.** The store remembers which version ended an upload, but not its metadata.

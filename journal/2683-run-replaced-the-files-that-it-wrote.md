@@ -1,5 +1,7 @@
 # `run` changed a file's owner and broke its hard links
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found** by an outside test of the clients.
 
 **Cause.** To be able to undo a write (journal 2331), it renamed the old file and made a new one.

@@ -1,5 +1,7 @@
 # The signer for Node.js dropped options that were given as a `Map`
 
+> Bug, [clients](areas/clients.md).
+
 **Found** by an outside test of the clients. The URL was valid, and published the whole picture without its blur.
 
 **Cause.** The signer listed the options with `Object.keys`, and only their values went through the conversion that arguments get. `newId` missed a `Map`'s output likewise, and an expiry of NaN gave a URL that never expires.

@@ -1,5 +1,7 @@
 # Clips with times of decoding, or with missing times, gave wrong frames
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of the clients.
 
 | Clip | How it showed |

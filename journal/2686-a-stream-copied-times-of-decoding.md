@@ -1,5 +1,7 @@
 # `stream` copied times of decoding
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of the clients: Chromium showed an MP4 that was copied from AVI with 48 steps backwards in 200 frames.
 
 **Cause.** The choice to copy never asked whether the times are those at which frames are shown.

@@ -1,5 +1,7 @@
 # Sound that began late in an MPEG-PS was missed
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of the clients: `probe` left it out, and `transcode`, MP4 previews and `stream` failed.
 
 **Cause.** A program stream announces no tracks, and only its first 2 MiB and its end were searched.

@@ -1,5 +1,7 @@
 # The stream of an MPEG-PS lost its last frames
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of the clients: 147 of 155 frames were streamed, and `probe` was 320 ms short.
 
 **Cause.** FFmpeg's length ends with the last written time, and one time serves all the small frames in 2 KiB.

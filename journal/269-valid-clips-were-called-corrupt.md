@@ -1,5 +1,7 @@
 # Open groups of H.264, and clips that were trimmed into Matroska, were called corrupt
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 9 of 100 frames of H.264 with open groups "cannot be rebuilt". In HEVC that was trimmed into Matroska, "a frame has no time".

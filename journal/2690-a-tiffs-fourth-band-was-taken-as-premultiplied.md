@@ -1,5 +1,7 @@
 # A TIFF's unspecified fourth band was taken for premultiplied alpha
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of the clients: (40, 90, 60) became (166, 217, 186).
 
 **Cause.** We followed libtiff's RGBA reader.

@@ -1,5 +1,7 @@
 # Shed by the queue that work meets, and spill before dropping
 
+> Decision, [load](areas/load.md). What should a gateway refuse work by? The queue that such work last met, wherever that was.
+
 **Problem.** Work must be refused before it is accepted, yet a gateway does not know which object a function will read, and
 its own cores say nothing of the holders' queues.
 

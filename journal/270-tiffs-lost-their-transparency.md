@@ -1,5 +1,7 @@
 # TIFFs lost their transparency, or were refused for their depth
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 CMYK, grey of 16 bits and palettes came out opaque, showing what their alpha hid. Files of 10, 12 or 14 bits, and RGB of under 8, were refused.

@@ -1,5 +1,7 @@
 # A garbled TIFF succeeded although its checksum was wrong
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Half of the Deflate TIFFs in which 16 bytes were garbled gave a wrong picture.

@@ -1,5 +1,7 @@
 # A widened trigger took `existing`, and ignored it
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found** by an outside test of the core.
 
 **How it showed.** A trigger with `existing` for `.jpg` was put again with `.heic` too. That got 200, and the stored `.heic` was never acted on.

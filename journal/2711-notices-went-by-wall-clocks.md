@@ -1,5 +1,7 @@
 # Wrong clocks held notices back, or gave them up
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found** by an outside test of the core.
 
 **How it showed.** A gateway that was an hour ahead held its calls' notices back. A leader that was two days ahead for 10 s gave up a notice that had failed for 13 s.

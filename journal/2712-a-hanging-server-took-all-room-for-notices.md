@@ -1,5 +1,7 @@
 # Many keys' posts to one hanging server took all the room
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** In virtual time, 300 keys posted to a server that never answered, and another server got nothing.

@@ -1,5 +1,7 @@
 # One unreadable version or module stopped every backup
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test of the operator's tools.
 
 **How it showed.** One of 20 files was damaged on its only holder. `backup` failed after five minutes, with no manifest, so none of the others could be restored.

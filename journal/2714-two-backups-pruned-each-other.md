@@ -1,5 +1,7 @@
 # Two backups with `--keep` could prune each other
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** In a test that orders the steps, a run that had completed took a later one for abandoned. It also removed old content on which a run that had written no list yet could rely.

@@ -1,5 +1,7 @@
 # A second restore enabled a suspended bucket's versioning
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** On a real node, a bucket was begun, finished as suspended, and begun again as by a second run. It was left enabled, and once the first run ends the second is refused.

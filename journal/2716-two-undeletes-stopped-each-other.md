@@ -1,5 +1,7 @@
 # Simultaneous undeletes stopped each other
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** Three runs over 900 objects all exited with 1 and "does not exist".

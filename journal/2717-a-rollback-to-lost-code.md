@@ -1,5 +1,7 @@
 # A rollback replaced a working version with lost code
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** A node lost its files, and the function was deployed anew. A rollback then got 200.

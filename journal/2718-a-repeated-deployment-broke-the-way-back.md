@@ -1,5 +1,7 @@
 # A repeated deployment broke the way back
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** Deploy A and B, roll back, deploy A again, and go to B. A rollback then got 409, though A was kept.

@@ -1,5 +1,7 @@
 # A task's rendition was not of the version that its parent looked up
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found** by an outside test's reading of the code.
 
 **How it showed.** In a test of the fork alone, the parent had found version 1 of a source, and its tasks chose version 2. Run in turn, they would have chosen 1.

@@ -1,5 +1,7 @@
 # Deep pictures were cut to 8 bits before their curve was applied
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A linear AVIF of 12 bits kept 14 of sRGB's darkest 65 levels. PNG and TIFF of 16 bits with a linear profile did the same.

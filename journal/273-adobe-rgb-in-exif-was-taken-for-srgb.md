@@ -1,5 +1,7 @@
 # Adobe RGB that only EXIF names was taken for sRGB
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Photographs from a camera in that mode came out dull. `probe` and a few previews and excerpts also [differed from FFmpeg's](89-a-preview-reads-before-it-decodes.md), and nobody knew which side was right.

@@ -1,5 +1,7 @@
 # A lock did not guard what a rendition with narrower grants had listed
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the fix in [entry 2612](2612-a-lock-missed-a-renditions-listing.md).
 
 **How it showed.** A function that may read only `box/vote-` counted a folder that also held 1,100 other files. A run under a lock opened that rendition, a vote was added, and the run committed the old count.

@@ -1,5 +1,7 @@
 # Trimmed, tagged and very short recordings were called corrupt
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 An MP3 that `ffmpeg -c copy` had trimmed was "truncated". So were FLAC with a tag at its end, FLAC and ADTS behind a tag of 1.5 MB, some PCM, and an MP3 of 10 ms.

@@ -1,5 +1,7 @@
 # A whole fragmented MP4 was refused if a track began late
 
+> Bug, [media](areas/media.md).
+
 **Found** by an outside test of the clients. `transcode`, and `preview` near the end, called such a file from GStreamer truncated.
 
 **Cause.** [Entry 2618](2618-parts-of-media-are-honoured-or-named.md) compares the length in `mehd` with the tracks'. GStreamer counts the late start in `mehd`, but no track shows it, so adding the tracks' starts would not help.

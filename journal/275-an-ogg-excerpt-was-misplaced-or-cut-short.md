@@ -1,5 +1,7 @@
 # An excerpt of Ogg FLAC started early, and a cut-off Ogg succeeded
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Near the end of an Ogg FLAC, an excerpt started up to a second early. A quarter of an Ogg Opus gave a quarter of its sound, and no failure.

@@ -1,5 +1,7 @@
 # A failed thumbnail had replaced an output
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 If a second rendition named a missing bucket, the call failed, and the first had been overwritten. A missing right and `write_limit` did the same, and so did a small limit on effects.

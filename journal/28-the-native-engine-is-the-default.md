@@ -1,5 +1,7 @@
 # The native engine is the default
 
+> Decision, [continuations](areas/continuations.md). The JVM engine, or native code? Native, because it needs no warming up.
+
 ## The problem
 
 On the JVM engine every node spends 20 to 30 s of CPU time compiling the codecs after every start, and first calls take

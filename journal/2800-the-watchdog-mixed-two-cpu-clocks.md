@@ -1,5 +1,7 @@
 # The watchdog mixed two CPU clocks
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** a rerun of the outside check of [entry 2360](2360-a-wrong-clock-starved-other-gateways.md).
 
 **How it showed.** A gateway's clock was moved 60 s ahead with libfaketime. Of its next 15 calls 11 got 429, each after about 3.5 s, and the others took 5 s.

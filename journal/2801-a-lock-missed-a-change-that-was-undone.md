@@ -1,5 +1,7 @@
 # A lock missed a change to a listing that was undone again
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** the author of [entry 2611](2611-a-reader-passed-a-round-that-had-listed.md), by reading.
 
 **How it showed.** A client moves a file between two folders, by a put and then a delete. A run under a lock could find both empty, find the same at its commit, and so commit a state that never was.

@@ -1,5 +1,7 @@
 # Cold code and tasks got `cpu_limit` on the JVM engine (partly mended)
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** a campaign, and left open by [entry 2215](2215-the-jvm-engine-got-no-more-cpu-time.md).
 
 **Cause.** That engine gets four times a function's limit, but a fork shared out the plain limit, less the real time that its parent had used. And cold code needs twenty times, or sixty if several threads run it.

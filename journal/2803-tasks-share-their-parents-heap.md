@@ -1,5 +1,7 @@
 # A fork of many tasks with a large heap timed out
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** an outside test of overload, and left open by [entry 2473](2473-one-large-call-times-out.md).
 
 **Cause.** Each task was restored from the encoded parent, which means a checksum and a copy of the whole heap, in time that no limit counts.

@@ -1,5 +1,7 @@
 # A resend ran before its home had counted it
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** reading, and left open by [entry 338](338-an-early-run-is-not-counted.md) for its cost.
 
 **How it showed.** In the simulator, the resends of one id whose function kills its node killed a node each.

@@ -1,5 +1,7 @@
 # Accepted calls kept each other from memory (partly mended)
 
+> Bug, [load](areas/load.md).
+
 **Found by** an outside test of overload, and left open by [entry 2580](2580-calls-short-of-memory-were-accepted.md).
 
 **How it showed.** That entry's load fails only now and then. This one always did: two async calls of each of 15 functions, so that all are accepted, on a node of 1 GiB. Each needs 100 MiB, for its heap or for its tasks' results.

@@ -1,5 +1,7 @@
 # Blind writers and holders of turns starved each other
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** tracing `chaos --seed 28001` on eight cores, with a line for each acceptance, turn and step. Of its 19 calls that failed with a majority we read ten.
 Six were blind appends, which cannot conflict at all. The others had lost a key although they had its turn, two of them with a reservation.
 

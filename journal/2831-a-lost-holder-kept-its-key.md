@@ -1,5 +1,7 @@
 # A lost holder kept its key for longer than a call lasts
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** [the same trace](2830-blind-writers-and-holders-starved-each-other.md). A call queued for ten seconds, until it failed, at an output that only it wrote. We infer that the turn was that of its own earlier run.
 
 **Cause.** Swamped leaders refuse calls, `turn.end` among them: a later trace of one campaign had a hundred. On such cores [a lease is stretched tenfold](2020-a-turn-outlasts-its-commit.md), so to 30 s for a holder that reserves.

@@ -1,5 +1,7 @@
 # An accepted call's only attempt was cancelled
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** traces of campaigns, in which attempts stopped as "cancelled" just after their acceptance, and home started others two seconds later.
 
 **Cause.** A gateway forgot a send as soon as it had answered 202. A claim that was still on its way was then answered like that of a refused send, and its attempt stopped.

@@ -1,5 +1,7 @@
 # A pile-up outlasted the cold, and slow calls with rivals were accepted in it
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** counting replies by time in `chaos --seed 28004` on eight cores. Refusals rose from 200 to 530 a second, a minute after the nodes had started, and the median call from 1.1 to 1.7 s. After the next restart they rose from 400 to 900.
 Of the ten failures with a majority that we read, six had been accepted without a commit, when they were over 3 s old.
 

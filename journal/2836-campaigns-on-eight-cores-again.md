@@ -1,5 +1,7 @@
 # Campaigns on eight cores still fail (open)
 
+> Bug, [testing](areas/testing.md).
+
 `./driftwood chaos --minutes 4` ran with seven nodes on eight cores of a busy host, which builds and tests used too. Most runs logged each step of each call. None of these lost data or gave a wrong answer.
 
 | Seed and options | Code | Succeeded, with a majority | Slowest outcome | Broken |

@@ -1,5 +1,7 @@
 # A trigger acted twice after a revival
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the fixes to revivals, and left open in [2512](2512-a-job-acted-twice-after-a-revival.md). A third way was found by reading.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # A late revival missed what calls had written
 
+> Bug, [replication](areas/replication.md).
+
 **Found** while [receipts](2550-a-revived-home-asks-every-shard.md) were built, and by an outside test for the calls of earlier releases. A record listed no writes though they were there, and a trigger acted again.
 
 **Cause.** A revived home took "no receipt" for "no write". But receipts expire, and format V40 made none.

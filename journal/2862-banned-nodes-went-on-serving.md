@@ -1,5 +1,7 @@
 # Two banned nodes went on serving beside the revived one
 
+> Bug, [replication](areas/replication.md).
+
 **Found** while reproducing what the manual admitted: two banned disks that return together serve old data. It was worse than that. Two of three nodes were paused, given up, and resumed while the survivor was running and reachable.
 They never retired. In 25 s they gave 4,854 old values, and confirmed writes that the survivor never had.
 

@@ -1,5 +1,7 @@
 # A backup blamed the cluster for its own full disk
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools. With no room for one object, `backup` tried for five minutes, said that the cluster could not read it, advised deleting it, and completed a backup without it.
 
 **Cause.** The HTTP library wrote the file, and reports a failed write just as it does a reply that is cut off. That is how damage in an object shows.

@@ -1,5 +1,7 @@
 # An unreadable `NAME.counter` kept its node from starting
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading [the change that added the file](2500-an-image-passed-for-a-power-cut.md).
 
 **Cause.** A failure to write it was a warning, but a failure to read it ended the start. The file is outside the data folder, so a run as another user can leave it unreadable.

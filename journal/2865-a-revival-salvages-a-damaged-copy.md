@@ -1,5 +1,7 @@
 # A revival gave up a newer copy for damage that an older one could mend (partly mended)
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading, and left open in [2524](2524-a-revival-gave-up-too-much-for-damage.md). Damage beyond parity in the newest copy cost every write since the newest sound one, however old that was.
 
 **Cause.** The plan chose one copy or the other. Preferring the damaged one had been tried, and lost objects that the older had.

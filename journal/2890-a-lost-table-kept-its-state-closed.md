@@ -1,5 +1,7 @@
 # A lost table kept its whole state closed
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was left open by [the parity of states](2520-a-state-restores-its-own-pages.md). If each holder had lost another table, or the index at its end, every row had two sound copies and the shard still answered 503 for good.

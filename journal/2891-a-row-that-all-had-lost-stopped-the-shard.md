@@ -1,5 +1,7 @@
 # A row that all holders had lost stopped their shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was left open by [the trial of commands](2521-a-command-that-met-damage-stopped-its-shard.md). On three real nodes we spoilt the long metadata of one object on every holder, removed the parity, and deleted the object.

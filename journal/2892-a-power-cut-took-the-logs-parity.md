@@ -1,5 +1,7 @@
 # A power cut took the parity of a lone node's log
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading what [that parity](2522-a-lone-log-lost-its-later-writes.md) had left open.
 
 **Cause.** It was not synced, and was overwritten in place. After a power cut, one flipped bit in the log cost a sole voter all later writes of that shard.

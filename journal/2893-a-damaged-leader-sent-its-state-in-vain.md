@@ -1,5 +1,7 @@
 # A damaged leader sent its state in vain, again and again
 
+> Bug, [replication](areas/replication.md).
+
 **Found** as a lead from the work on [states that serve despite damage](2521-a-command-that-met-damage-stopped-its-shard.md).
 
 **Cause.** A file that fails its check during a transfer condemns its state, which ends the transfers. A state that is open despite its damage is not condemned again.

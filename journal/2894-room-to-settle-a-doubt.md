@@ -1,5 +1,7 @@
 # A disk without a free byte could not settle a write in doubt
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was left open by [reads on a full disk](416-a-disk-without-a-free-byte-elected-no-leader-that-served.md). On three real nodes a program kept one disk full, 60 objects were saved, a second node died and the third restarted. None of the 60 could be read.

@@ -1,5 +1,7 @@
 # Why a holder that is being sent its state still does not count
 
+> Bug, [invocations](areas/invocations.md).
+
 [A shard that needs the receiver takes no writes](1701-catching-up-costs-what-was-missed.md) until the transfer ends. We looked for a safe way round that, on paper. Nothing was built, and the bug stays open.
 L is the leader, R the receiver, and H the holder that is down.
 

@@ -1,5 +1,7 @@
 # Why a node that reaches few shards refuses keys
 
+> Bug, [invocations](areas/invocations.md).
+
 A node that reaches neither the map's group nor 8 of the catalog's 24 mirrors refuses keys and new calls, even for a shard that is healthy. We looked for a fix, and found that two promises meet here:
 a key works until it is revoked, and no node accepts it once its revocation has returned.
 

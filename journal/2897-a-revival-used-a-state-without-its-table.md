@@ -1,5 +1,7 @@
 # A revival used a state that had lost a table
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by an outside test of [the fix for lost tables](2890-a-lost-table-kept-its-state-closed.md), whose first form offered such a state to `revive`.
 Two of three disks were lost, and the third lacked one shard's old table. After the revival every home refused calls, and `--empty` said that no group needed it.
 

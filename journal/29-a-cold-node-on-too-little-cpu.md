@@ -1,5 +1,7 @@
 # A cold node on too little CPU
 
+> Decision, [clients](areas/clients.md). Why does a cold node on two cores answer late? Not because of functions. Entry 52 found a cause.
+
 **This was not solved here.** [52](52-pace-by-the-wait-for-a-thread.md) found a cause in the JDK's scheduler.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A command that arrived after its id's record had expired ran the call again
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 97](97-a-send-outlives-its-record.md) admitted it. A gateway's command lies in a socket, the client resends through another gateway, that run is

@@ -1,5 +1,7 @@
 # A closed connection delivered its requests much later
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 In seed 7018 of [journal 33](33-what-the-campaigns-found.md), a gateway was cut off just after a send. A look-up got 404 after 53 s, and then the invocation ran and wrote once.

@@ -1,5 +1,7 @@
 # After an outage, a call began to write with too little time left
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 `LONG_OUTAGE` did not judge what was accepted in an outage's last 30 s. With those that end over 3 s after it judged too, 93 of 500 schedules failed: an

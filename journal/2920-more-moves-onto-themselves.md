@@ -1,5 +1,7 @@
 # Two more moves onto themselves deleted their objects
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** a review of [entry 2610](2610-a-rule-for-moves-onto-themselves.md).
 
 | How it showed | Cause | Fix |

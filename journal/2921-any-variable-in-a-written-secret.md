@@ -1,5 +1,7 @@
 # A variable that touched a word still became the secret
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** a review of the check that followed [entry 2329](2329-a-variable-became-the-token.md). A node took `prod${VAR:=x}`, `prod$DB_PASSWORD`, `prod$myToken` or `prod$X` as its owner's token.
 
 **Cause.** To spare generated passwords, a variable that touched other text counted only if its name had one of a few shapes.

@@ -1,5 +1,7 @@
 # Nine receivers that hung held up all other notices
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review of the rule that keeps one hanging server from taking all the room for posts.
 
 **Cause.** The last quarter of a shard's room was kept for servers with fewer than four posts in flight. One server took the rest, and eight more took that quarter. Each post

@@ -1,5 +1,7 @@
 # Program streams gave nearby frames, and cut ones too great a length
 
+> Bug, [media](areas/media.md).
+
 **Left by** [entry 2685](2685-frames-get-their-times-before-they-are-decoded.md). We compared clips of six encoders at six rates with FFmpeg: as encoded, copied, cut by `-ss`, and with their first third of bytes lost.
 
 | How it showed | Cause | Fix |

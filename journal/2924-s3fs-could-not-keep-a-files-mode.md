@@ -1,5 +1,7 @@
 # s3fs could not keep a file's mode
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of clients. On a mount by s3fs 1.90, `cp -p` and `tar x` failed with "Operation not supported".
 
 **Cause.** If a file's times or mode change before it is closed, s3fs leaves `x-amz-metadata-directive: REPLACE` among the headers of its put. That got 501.

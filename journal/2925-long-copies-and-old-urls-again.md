@@ -1,5 +1,7 @@
 # Silent copies and URLs of Version 2 were tried again
 
+> Bug, [clients](areas/clients.md).
+
 Both stay open.
 
 **A long copy** ([entry 1245](1245-long-copies-outlasted-their-clients.md)). A mock kept clients with a timeout of 3 s waiting for 6 s, and then failed the copy.

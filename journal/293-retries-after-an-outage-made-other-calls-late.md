@@ -1,5 +1,7 @@
 # Retries after an outage made other calls late
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 `LONG_OUTAGE` missed isolation by one call with seeds 77001218, 77003592 and 77004836.

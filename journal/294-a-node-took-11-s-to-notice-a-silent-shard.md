@@ -1,5 +1,7 @@
 # A node took 11 s to notice a silent shard, and stranded calls between two writes
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 `PREDICTABLE_WRITERS` had been eased, so that a dead shard's holders were always suspected. With them heard in a quarter of the runs, 10 of 1,000 schedules

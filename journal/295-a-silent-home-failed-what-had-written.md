@@ -1,5 +1,7 @@
 # A silent home failed invocations that had written
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 `REPEATED_OUTAGES` had been eased, so that a dead home's holders were always suspected. With them heard, 417 of 1,000 schedules failed an invocation that had written.

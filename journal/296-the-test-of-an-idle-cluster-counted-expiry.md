@@ -1,5 +1,7 @@
 # The test of an idle cluster took the expiry of records for waiting
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 The simulation of an hour's outage failed with seed 9100000, with 15 calls in an idle spell where 12 were allowed.

@@ -1,5 +1,7 @@
 # What the fixes cost the main job
 
+> Decision, [testing](areas/testing.md).
+
 Each fix's entry has its own cost. This is their sum on the reference mix of media calls, against 8f5e50d5, which has the same features and none of the fixes from [2200](2200-the-sdk-overtook-open-files.md) on.
 
 The commits ran alternately, three times each, on a machine of 32 cores (AMD EPYC) that ran nothing else. The nodes were still warming up in every run.

@@ -1,5 +1,7 @@
 # A trigger that was refused ran all the same
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** Two of three nodes were paused during a put of a trigger with `existing`. The reply was 503, "it was not applied and never will be". The trigger existed, and its function wrote.

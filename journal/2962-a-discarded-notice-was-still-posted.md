@@ -1,5 +1,7 @@
 # A discarded notice was still posted
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the operator's tools.
 
 **How it showed.** `notice discard` reported 300 notices as discarded. Three to five of them stayed listed, and were posted again.

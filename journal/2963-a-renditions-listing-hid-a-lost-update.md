@@ -1,5 +1,7 @@
 # A rendition's listing hid a lost update
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core, whose checker found cycles in 5 of 64 groups of keys.
 
 **How it showed.** A function opened a rendition that lists a folder, and wrote under the first free name. A client put that name while the rendition was computed. The function replaced it, and was not run again.

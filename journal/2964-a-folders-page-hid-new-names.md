@@ -1,5 +1,7 @@
 # A folder's page hid new names
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core.
 
 **How it showed.** A program under a lock read a folder, another added a name, and both committed. There were two ways.

@@ -1,5 +1,7 @@
 # A change in doubt was called refused
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core, by reading. It was not shown on real nodes.
 
 **How it showed.** A rollback commits, its reply is lost, and a deployment follows at once. The rollback's transaction is run again, finds the later change, and answers 409. That means that it never took effect, but it did for a moment.

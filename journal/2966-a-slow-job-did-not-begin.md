@@ -1,5 +1,7 @@
 # A slow job did not begin
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** `JobsTest.aJobKeepsToItsRateAndItsPauseAndOneOfTheSameNameStartsAfresh`, which failed once.
 
 **How it showed.** A job with a rate of one in 100 s had run nothing after two minutes. We first blamed the busy machine.

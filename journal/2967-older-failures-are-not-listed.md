@@ -1,5 +1,7 @@
 # Failures from before an upgrade were not listed
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the operator's tools.
 
 **How it showed.** Three calls failed under 38cb58ed, and one after the upgrade. `invocations --failed` listed only the last, as if the list were whole.

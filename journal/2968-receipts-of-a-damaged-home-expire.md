@@ -1,5 +1,7 @@
 # The receipts of a home that damage has stopped expire
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the fix in [entry 2861](2861-a-late-revival-missed-receipts.md).
 
 **How it shows.** A lone node's home lost its open log segment, and was down for nine times `invocation.keep_records`. `revive` listed no call, and a resend appended a second time.

@@ -1,5 +1,7 @@
 # Two full disks elect no leader
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of the fix in [entry 2894](2894-room-to-settle-a-doubt.md).
 
 **How it shows.** A program kept two of three disks full, and the third node died. All reads got 503 until there was room, although both had their last ballast, and reported that they were ready.

@@ -1,5 +1,7 @@
 # Two slow disks kept accepted invocations pending (partly mended)
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 Two of a shard's three holders wrote 256 and 16 KiB a second, under eight uploads of 300 KB a second. Invocations that a healthy home had accepted, and that

@@ -1,5 +1,7 @@
 # A healthy home's outcome was refused while the catalog was out of reach
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 70](70-a-catalog-with-read-leases.md) admitted that a node refuses calls and keys when it reaches neither the map's group nor a third of the shards. That included the resend of an

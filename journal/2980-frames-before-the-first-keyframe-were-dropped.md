@@ -1,5 +1,7 @@
 # Frames before the first keyframe were dropped
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions. In the second segment of an HEVC stream, `preview` gave frames 25, 30 and 40 where FFmpeg has 23, 28 and 38.
 
 **Cause.** Every frame that follows a keyframe but is shown before it was taken to need what was cut off. So time began at the keyframe.

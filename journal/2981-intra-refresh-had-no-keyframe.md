@@ -1,5 +1,7 @@
 # A piece with intra refresh had "no keyframe"
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions. A piece cut from H.264 with periodic intra refresh was `bad_media`, though FFmpeg decodes most of it.
 
 **Cause.** We distrust a container that calls a predicted frame a keyframe. After its first frame, such a recording has no other kind.

@@ -1,5 +1,7 @@
 # The peak of an HDR JPEG XL was ignored
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions. With a peak of 203 nits, white came out as 228, and as 255 from the same pixels in a clip.
 
 **Cause.** This loader alone passed no peak to the tone mapping, which then assumed 1,000 nits.

@@ -1,5 +1,7 @@
 # The pixels of an AVIF were taken for square
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions, as a lead: `avifenc --pasp 2,1` changed nothing, though `probe` promises a size with square pixels.
 
 **Cause.** HEIF's property `pasp` was listed as harmless, and not read.

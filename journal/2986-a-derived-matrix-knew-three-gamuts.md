@@ -1,5 +1,7 @@
 # A derived matrix knew only three gamuts
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions, as a lead: an AVIF with matrix 12 and BT.470's primaries was 5 levels from `avifdec`.
 
 **Cause.** Matrix 12 of H.273 follows from the primaries. We took all but Display P3 and BT.2020 for BT.709.

@@ -1,5 +1,7 @@
 # Version 2 refused two of boto3's URLs
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of the clients, as leads. Both got 403.
 
 | URL | Cause | Fix |

@@ -1,5 +1,7 @@
 # Restoring the current version in parts was refused
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the clients, as a lead. boto3's `copy` of a large object's current version, named by its id, got 400.
 
 **Cause.** [The rule for single copies](2614-three-corners-of-s3.md) had not reached `SelfCopyInParts`, whose parts did not remember how their source was named.

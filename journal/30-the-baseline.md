@@ -1,5 +1,7 @@
 # The baseline
 
+> Decision, [testing](areas/testing.md). How fast was the first version that worked? The tag `baseline`, and what has been gained since.
+
 The tag `baseline` is commit 78cb2df: the first on which the main job ran from start to finish and could be measured.
 It has only the JVM engine, and simple placement. Later versions are measured against it.
 

@@ -1,5 +1,7 @@
 # A test's missed file was not always missed
 
+> Bug, [testing](areas/testing.md).
+
 **Found by** repeating the fault tests. `LostDiskTest.aRestartedHolderFetchesWhatItMissed…` failed once, and once more in 16 runs by itself.
 
 **Cause.** The test was wrong. It killed a holder, wrote a file, and restarted the holder at once. An uploader tries a failed holder once more after 200 ms, so the upload raced the repair that the test wanted to see.

@@ -1,5 +1,7 @@
 # A test wrote once while its majority was away
 
+> Bug, [testing](areas/testing.md).
+
 **Found by** repeating the fault tests. `RevivalTest.theLastCopyCarriesOnEvenIfTheOthersComeBackWithMore` failed once in about ten runs, with `lost its place before a majority answered`.
 
 **Cause.** The test was wrong. It stopped one follower, started the other, and sent one write. The leader had no majority until that start was over, and may step down meanwhile. An unknown outcome is then the right answer.

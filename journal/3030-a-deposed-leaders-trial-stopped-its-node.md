@@ -1,5 +1,7 @@
 # A deposed leader's trial stopped its node
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** a review of [entry 2891](2891-a-row-that-all-had-lost-stopped-the-shard.md), by reading. It was not seen on real nodes.
 
 **How it showed.** A test applied an entry in the middle of a trial. The machine's rows disagreed, and the process exited with status 70.

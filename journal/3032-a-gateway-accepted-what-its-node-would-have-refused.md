@@ -1,5 +1,7 @@
 # A gateway accepted a call before its node could refuse it
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review of [entry 2835](2835-a-pile-up-outlasted-the-cold.md), by reading.
 
 **Cause.** On full cores, a call with rivals is to be refused after 3.2 s, just before its gateway would accept it. But the node counted from the start of the attempt, and the gateway from the send.

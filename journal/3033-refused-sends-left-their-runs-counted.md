@@ -1,5 +1,7 @@
 # Refused sends left their early runs counted
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review of [entry 2804](2804-an-early-run-is-counted.md), by reading.
 
 **How it showed.** For a day, the next send of such an id was accepted before it ran, so it could not be refused for a dead shard or a long queue.

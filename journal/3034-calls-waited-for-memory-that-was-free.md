@@ -1,5 +1,7 @@
 # Calls waited for memory that was free
 
+> Bug, [load](areas/load.md).
+
 **Found by** a review of [entry 2805](2805-accepted-calls-kept-each-other-from-memory.md), by reading.
 
 **Cause.** A call that had once lacked memory yielded to any older such call for the rest of its run. An older one that went on allocating kept its place, so the younger could wait for 8 s and be evicted on a nearly empty node.

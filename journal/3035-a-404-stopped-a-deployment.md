@@ -1,5 +1,7 @@
 # A deletion that got 404 stopped a deployment
 
+> Bug, [continuations](areas/continuations.md).
+
 **Found by** a review, by reading. An existing test even expected it.
 
 **How it showed.** A function's first deployment was compiling. `undeploy` said that there was no such function, and the deployment then got 409.

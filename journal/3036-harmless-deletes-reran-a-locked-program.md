@@ -1,5 +1,7 @@
 # Harmless deletes made a locked program run again
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of [entry 2801](2801-a-lock-missed-a-change-that-was-undone.md). A program of 0.2 s took 7 to 13 s beside deletes of a missing key, or of the first key of a queue.
 
 **Causes.** A delete leaves a tombstone even if it removes nothing, and shards reported every tombstone. And the only witness of a folder's existence was its first key, which in a queue is the next to go.

@@ -1,5 +1,7 @@
 # Receipts expired while damage had stopped their home
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test, and left open in [entry 2968](2968-receipts-of-a-damaged-home-expire.md). After the revival, a resend appended a second time.
 
 **Cause.** A receipt was kept only if most of its home's nodes were suspects. A shard can need a revival while all of its nodes answer.

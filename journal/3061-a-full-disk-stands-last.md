@@ -1,5 +1,7 @@
 # Two full disks elected no leader
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test, and left open in [entry 2969](2969-two-full-disks-elect-nobody.md).
 
 **Cause.** A full replica stood only once a candidate with a shorter log had asked it. Neither of two full ones asked.

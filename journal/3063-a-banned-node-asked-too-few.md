@@ -1,5 +1,7 @@
 # A banned node asked only its neighbours
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** a review of [the check for a ban](2862-banned-nodes-went-on-serving.md), by reading. In a test of four nodes, a banned one whose two neighbours were down never asked the survivor. No old value was shown to be served that way.
 
 **Cause.** It asked those that it gossips with, but any one member may be the only one that knows.

@@ -1,5 +1,7 @@
 # A clock that was ahead misled `undelete`
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools. One put went through a node that was an hour ahead. A later `undelete` hid that key, which nobody had touched since the time asked for, and exited with 0.
 
 **Cause.** Only a clock that was behind was corrected. A key's dates never go back, so its later versions inherited the future date, and `undelete` took them for later than they were.

@@ -1,5 +1,7 @@
 # A deleted object stopped a salvage
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of [the salvage](2865-a-revival-salvages-a-damaged-copy.md). With two disks lost and damage beyond parity on the third, `revive` took an older copy, and 60 later objects were gone though the damaged copy could read them. Without earlier deletes, all were kept.
 
 **Cause.** A lost extent was taken from the older copy only if both copies had the same head for its key. A deleted key has none, and one such extent refused the whole salvage.

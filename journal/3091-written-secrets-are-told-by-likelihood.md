@@ -1,5 +1,7 @@
 # A variable beside digits or odd signs became the secret
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** a review of [entry 2921](2921-any-variable-in-a-written-secret.md). A node took `k8s-eu1-v2a-prod$Secret` and `my#cluster#secret#$Pw` as secrets.
 
 **Cause.** Text counted as generated after four changes between letters and digits, or at one unusual sign, however long it was and whatever else it held.

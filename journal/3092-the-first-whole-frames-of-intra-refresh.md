@@ -1,5 +1,7 @@
 # The first whole frames of intra refresh were wrong or refused
 
+> Bug, [media](areas/media.md).
+
 **Found by** comparing every frame near the start of such pieces with the uncut recording, after [entry 2981](2981-intra-refresh-had-no-keyframe.md). An outside test of the media functions found the first two rows too.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # The ends of MPEG streams were mistimed
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions. The first two rows came with [entry 2923](2923-times-of-program-streams.md).
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # The sound of a split program stream was called corrupt
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test of the media functions. `transcode`, `stream` and an MP4 `preview` refused the second file of a DVD, though its stills worked.
 
 **Cause.** Its first packet of sound is the end of a frame, and any packet that could not be decoded failed the call.

@@ -1,5 +1,7 @@
 # After a touch in parts, rclone's delete got 400 (not mended)
 
+> Bug, [clients](areas/clients.md).
+
 **Found by** an outside test of the clients, with `--s3-copy-cutoff 6M`.
 
 **Cause.** Only a whole copy onto itself takes a new time from rclone for a touch. A copy in parts always marks its version.

@@ -1,5 +1,7 @@
 # Every carrier can be held at once
 
+> Decision, [clients](areas/clients.md). How can a node be alive and silent for ever? Every thread that carries virtual threads was held at once.
+
 **Problem.** In one campaign, a node that restarted under load stayed alive and never became ready. Its four carrier threads
 were all pinned by requests at the first use of one class: one inside the initialiser, three waiting for it. The one inside
 needed a jar file's lock, whose holder needed a monitor, whose chosen successor was a virtual thread with no carrier.

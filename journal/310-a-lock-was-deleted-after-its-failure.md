@@ -1,5 +1,7 @@
 # A failed invocation's folders were deleted after its failure, which did not list that
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By reading [the first fix for abandoned locks](210-a-failed-invocation-kept-its-lock.md), whose own tests expected it. A failure listed a folder among

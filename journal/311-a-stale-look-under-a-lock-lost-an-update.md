@@ -1,5 +1,7 @@
 # A look at an older version under a lock still lost an update
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 Three programs that are correct on one machine open a file for reading, and look at it only once they have the lock. One replaces the file if

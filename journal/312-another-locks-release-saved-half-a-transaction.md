@@ -1,5 +1,7 @@
 # Releasing one lock saved half a transaction that was under another
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A program edited `data` under `data.lock`, took and released `other.lock`, and failed. `data` then held half of the edit. These are the calls

@@ -1,5 +1,7 @@
 # Callers waited for a deciding shard that was known to be down
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review of simulated outages. At seeds 268, 419 and 445, 7 to 19 calls that seemed to need no dead shard were late, all through the outage. Seeds 514 and 526 were alike.
 
 **Wrong guess.** The clusters appeared with [the count of early runs](2804-an-early-run-is-counted.md), which was therefore suspected. It had only moved the moments of the commits.

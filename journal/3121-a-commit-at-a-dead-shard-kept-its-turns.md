@@ -1,5 +1,7 @@
 # A commit that waited for a dead shard kept its turns
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** tracing a late call of a simulated outage. A healthy key without any row served nobody for 11 s.
 
 **Cause.** A turn [is extended until its commit ends](2020-a-turn-outlasts-its-commit.md). Two attempts whose home had died each had the turn for the five or six seconds in which their plans got no answer.

@@ -1,5 +1,7 @@
 # Callers whose requests were shed went ahead without a turn
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** [the trace of a campaign](2830-blind-writers-and-holders-starved-each-other.md). In one run of seed 28004, swamped leaders shed 1,243 requests for turns, and 294 callers went ahead without one.
 
 **Cause.** A leader that was busy was treated like one that was gone. After two such refusals a caller left the queue, was accepted with its commit, and lost, or made the holder lose.

@@ -1,5 +1,7 @@
 # A second send was accepted however long its keys' queues were
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** sorting the failures of `chaos --seed 31201` on very busy cores by how each call had been accepted. Of 394, about 350 had been accepted before they ran, while another send of their id was still held back.
 
 **Cause.** This came with [the count of early runs](2804-an-early-run-is-counted.md). A send that finds another's count must be accepted before it runs, and so skips all that keeps [queueing calls](2020-a-turn-outlasts-its-commit.md) from being accepted.

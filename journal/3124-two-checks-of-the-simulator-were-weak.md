@@ -1,5 +1,7 @@
 # Two checks of the simulator were weaker than they looked
 
+> Bug, [testing](areas/testing.md).
+
 **Found by** a review of the tests.
 
 **The 99% of each outage was never checked.** It came after an assertion that is expected to fail. `OutageSimulationTest` now runs its 250 contested outages once, and three tests judge them.

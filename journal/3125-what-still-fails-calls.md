@@ -1,5 +1,7 @@
 # What still fails or delays calls (open)
 
+> Bug, [invocations](areas/invocations.md).
+
 **A hot key on cold nodes.** An outside test sent 120 calls that read one key, compute for 0.2 s and append to it. In its first burst 24 of the 47 accepted calls failed as `conflict`, and from the third on none did.
 Our one traced run accepted 22 and failed none. All 22 were accepted in their first two seconds, and not with a commit. We infer that a cold key serves about one such call a second, and that the rest is luck.
 

@@ -1,5 +1,7 @@
 # Scrubbing a slow disk got every call refused
 
+> Bug, [store](areas/store.md).
+
 **Found by** a run of CI. `StalledDiskTest` sends 40 calls to a disk of 1 MiB/s, and expects some to succeed. All 40 got 429.
 
 **Wrong guess.** That a starved node had used up the calls' 600 ms before they reached the disk. That cannot refuse the first call, since a

@@ -1,5 +1,7 @@
 # A test measured other tests' memory
 
+> Bug, [testing](areas/testing.md).
+
 **Found by** a run of CI. `IdleSandboxesTest` saw its process's resident memory fall by 54 MB while it filled 32 MiB of sandboxes.
 
 **Cause.** `scripts/run_tests.sh` gives a JVM of its own to a class that names `/proc/self`. The pattern asked for a word boundary before the

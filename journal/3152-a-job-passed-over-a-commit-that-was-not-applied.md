@@ -1,5 +1,7 @@
 # A job passed over a commit that was not applied yet
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core. Calls put 20 objects each, and their node was paused in mid-commit. A client read one of the objects, and then
 started a job on the folder. The job ended as `done` having run for 1 to 3 of the 20, in 3 of 5 rounds.
 

@@ -1,5 +1,7 @@
 # A staged commit escaped versioning
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the core, with no fault. A call's round stayed open for 3 s behind a reservation, and the owner enabled versioning meanwhile.
 The round was decided after that had returned, and 16 to 18 of the 20 objects that it replaced kept no old version.
 

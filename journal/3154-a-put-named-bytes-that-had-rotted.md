@@ -1,5 +1,7 @@
 # A put named bytes that had rotted
 
+> Bug, [store](areas/store.md).
+
 **Found by** an outside test of the operator's tools. One small content was put every 2 s, and its stored bytes were zeroed beyond parity on every holder.
 Six more puts got 200, and none could be read.
 

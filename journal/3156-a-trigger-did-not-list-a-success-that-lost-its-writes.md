@@ -1,5 +1,7 @@
 # A trigger did not list a success that had lost its writes
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the operator's tools. A revival lost the outputs of 11 to 13 triggered calls. `revive` named the calls, but the trigger had no failures,
 `trigger retry --writes-lost` retried nothing, and the records did not name their sources.
 

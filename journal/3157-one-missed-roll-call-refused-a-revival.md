@@ -1,5 +1,7 @@
 # One missed roll call refused a revival
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** a run of CI beside other load, at a load average near 300. In `BeyondParityTest` a lone node told itself that it did not answer. An earlier test of the operator's tools had
 seen the same refusal once, for a node that had just started.
 

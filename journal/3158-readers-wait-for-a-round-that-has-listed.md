@@ -1,5 +1,7 @@
 # Readers wait for a round that has listed
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** an outside test of the core, with no fault. A locked program listed a folder and replaced 21 objects, one of which a slow call had reserved. A get of another took 2.5 to 3.1 s in 4 of 9 rounds,
 and 0.06 s without the listing. A read is promised never to wait for an open commit.
 

@@ -1,5 +1,7 @@
 # Full disks can leave a shard without a leader (open)
 
+> Bug, [replication](areas/replication.md).
+
 **Found by** an outside test of [the fix for full disks](3061-a-full-disk-stands-last.md). Another program kept two of three disks full, trying again every 0.2 s, and all nodes were up.
 Reads worked, but 34 to 38 of 48 deletes stayed at 503, in 3 of 3 runs. With all three disks full, a pause of two nodes left reads at 503 too. Nothing was lost.
 

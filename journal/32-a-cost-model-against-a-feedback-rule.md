@@ -1,5 +1,7 @@
 # Placement: a cost model against a feedback rule
 
+> Decision, [load](areas/load.md). When should a function move, and where? A cost model beat a feedback rule.
+
 ## The problem
 
 At a read, a function can go to a holder, stay and pull, or go to an idle node that pulls. Always shipping leaves compute

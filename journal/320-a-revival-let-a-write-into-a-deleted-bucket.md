@@ -1,5 +1,7 @@
 # After a revival, a confirmed write could be left in a deleted bucket
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 It was found by reading [entry 220](220-a-write-left-in-a-deleted-bucket.md), and shown in a test. A writer removed a deletion's mark at the map's group, but reached too

@@ -1,5 +1,7 @@
 # A listing that lagged made `--keep` remove the new backup
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside check with a mock store. One listing lacked the newest manifest, so the backup passed for unfinished and was removed with its content. The command exited with 0.
 
 **Cause.** Pruning acted on an absence. The same kind was in three more places: a backup that seemed damaged stayed but did not protect its content, a place whose listing hid another cluster's backups was pruned later, and `complete` blamed another run when a listing lacked one of its own lists.

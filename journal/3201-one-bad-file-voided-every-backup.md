@@ -1,5 +1,7 @@
 # One bad file voided every backup
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside check. One bit flipped in one file of content. Later backups reused it, since its size was right, and `restore` then gave 0 of 100 objects.
 
 **Causes.** Backups never read old files, and a restore was all or nothing.

@@ -1,5 +1,7 @@
 # One lost object needed a second cluster
 
+> Bug, [store](areas/store.md).
+
 **Found** by reading: the known issues advised restoring a shard's objects, which `restore` refused for any bucket in use.
 
 **Fix.** `restore --prefix`. The node reads the key's stamp, and writes on the condition that it is unchanged. `If-None-Match` would not do, since a send that arrives late could follow a put and a delete.

@@ -1,5 +1,7 @@
 # Backups gave up on stores that throttle, and sent trailers
 
+> Bug, [store](areas/store.md).
+
 **Found** by an outside check with a mock store. Ten seconds of `503 SlowDown` ended a run. A store that keeps a checksum's trailer as content got files that were all wrong.
 
 **Cause.** The SDK's defaults: a few tries, and uploads in chunks with a CRC-32 at the end.

@@ -1,5 +1,7 @@
 # On full disks, a delete in a deleted bucket got 204
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 It was found by reading, and shown in a test. A node that could not read the catalog confirmed deletes in a bucket that was gone. Nothing was written.

@@ -1,5 +1,7 @@
 # Downloads that kept up were cut
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 With a budget full, a stranger who read a steady 128 KiB/s lost the connection after 6 s, although [only those under 64 KiB/s](255-one-form-shut-out-the-owner.md) should give way.

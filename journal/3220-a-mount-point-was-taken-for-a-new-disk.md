@@ -1,5 +1,7 @@
 # A mount point was taken for a new disk
 
+> Bug, [replication](areas/replication.md).
+
 `ExtraDisk` labelled any empty folder. Puts that were confirmed while a disk was not mounted went to the root disk, and the
 next mount hid them.
 

@@ -1,5 +1,7 @@
 # A revival chose between two losses
 
+> Bug, [replication](areas/replication.md).
+
 **Found** by reading, and shown by a test that was expected to fail. With two disks lost and the third damaged beyond its parity, `revive` took a sound copy of any age
 unless [the salvage](2865-a-revival-salvages-a-damaged-copy.md) applied. In that test it gave up 110 later writes for one bad value.
 

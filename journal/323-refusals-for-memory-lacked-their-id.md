@@ -1,5 +1,7 @@
 # Replies for want of memory lacked the id, or the time to retry
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 An invocation whose record found no room got 504 with `"id": null`, although the documents tell the client to send it again with that id. A client that had

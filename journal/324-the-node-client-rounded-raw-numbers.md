@@ -1,5 +1,7 @@
 # The Node.js client rounded integers that were given as raw JSON
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `JSON.rawJSON("9007199254740993")` in a call's arguments was sent as 9007199254740992.

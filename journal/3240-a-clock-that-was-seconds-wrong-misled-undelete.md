@@ -1,5 +1,7 @@
 # A clock that was seconds wrong misled `undelete`
 
+> Bug, [store](areas/store.md).
+
 **Problem.** A node believed its own clock within 15 minutes of the others'. With one clock 20 s behind, `undelete` restored 0 of 20 objects that were deleted through that node. With it 20 s ahead, it hid all 20. Both exited with 0.
 
 **Options.** Ordering by versions cannot work, since each key counts alone and the user gives a time. So the dates must be right: the tolerance is now 2 s.

@@ -1,5 +1,7 @@
 # A delete can be undone for a day
 
+> Bug, [store](areas/store.md). A move onto itself, or a mistaken delete, was final.
+
 ## The problem
 
 A move onto itself, by rclone with two remotes or by a program that checks its copy, left 0 of 10 objects for good. Its requests are those of a valid copy and a

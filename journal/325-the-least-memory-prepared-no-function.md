@@ -1,5 +1,7 @@
 # A node with the least memory could prepare no function
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `LeastMemoryTest` failed once the cache of prepared modules was cold. Deploying a module of 4 KiB at a node of 512 MiB got 400, "it takes too much memory to compile".

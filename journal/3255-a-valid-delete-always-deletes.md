@@ -1,5 +1,7 @@
 # A valid delete always deletes
 
+> Bug, [store](areas/store.md). A guard against moves onto themselves refused valid deletes, and still lost objects.
+
 **The problem.** A tool moves an object by a copy and a delete. If the copy is onto itself and sets new metadata, both requests are valid, and the
 object is gone. `SelfMoveGuard` ([2610](2610-a-rule-for-moves-onto-themselves.md), [2920](2920-more-moves-onto-themselves.md),
 [3097](3097-a-touch-in-parts-blocked-rclones-delete.md)) marked such a copy with its client's `User-Agent`, and refused that client's next delete. It was wrong both ways:

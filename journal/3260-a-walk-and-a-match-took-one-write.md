@@ -1,5 +1,7 @@
 # A walk and a match both took one write
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review of the documented limits. A trigger with `existing` could act twice on a write whose node lacked the catalog.
 
 **Cause.** Such a write queues an unmatched event, which is matched against a later catalog. If the trigger was made in between, its walk took the version too.

@@ -1,5 +1,7 @@
 # A deleted photo got a new size
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a user's review. A photo and its sizes were deleted while a job made a new size, which was committed afterwards in 3 of 3 runs.
 
 **Cause.** A commit does not check an object that the function only reads, and knew nothing of the object that a call is for.

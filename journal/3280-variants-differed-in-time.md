@@ -1,5 +1,7 @@
 # The variants of a stream differed in time
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test in Chromium's own player, with x264's defaults. At a change of size it ended a clip of 24 s at 8 s, or jumped back to the start.
 
 **Causes.** Chromium goes on by a segment's number, and the copy had 3 segments where the others had 12. And with B-frames the copy's times of decoding

@@ -1,5 +1,7 @@
 # Copied segments did not play alone, or not as their source
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test: a film with open groups had an end card joined to it, and three of its five segments gave no frame.
 
 **Cause.** Only the last cut was looked at, on the guess that an encoder closes all groups or none. A clip can have had two encoders.

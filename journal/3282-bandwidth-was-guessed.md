@@ -1,5 +1,7 @@
 # `BANDWIDTH` was guessed
 
+> Bug, [media](areas/media.md).
+
 **Found by** an outside test: copied slides declared 63 kbit/s and had 131, and encoded noise reached six times its figure.
 
 **Cause.** It was the frames' bytes, or the encoder's aim, plus 15%. But each frame fills whole packets of 188 bytes, and the encoder's quantizer stopped at 44.

@@ -1,5 +1,7 @@
 # What the campaigns found
 
+> Decision, [testing](areas/testing.md). What did the fault campaigns find? Every bug, and every campaign that was run.
+
 No history that was checked has shown a lost write, a repeated write or a stale read. One download had a wrong bit. One bug
 destroyed a cluster, five left a node or a shard stuck for good, and the rest cost time or failed work that should have succeeded.
 

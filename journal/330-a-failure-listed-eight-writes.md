@@ -1,5 +1,7 @@
 # A trigger's failure listed only eight writes
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading. A failure named the first eight objects that its invocation had written, and did not say that there were more. Sending it again

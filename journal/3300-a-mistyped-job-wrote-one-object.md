@@ -1,5 +1,7 @@
 # A mistyped job wrote one object
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review. With `{Key}` in `output`, three photos gave one object and three successes.
 
 **Cause.** Any text in arguments, a prefix or a suffix is valid, so nothing was checked but a final star.

@@ -1,5 +1,7 @@
 # An unexpanded variable could still be a secret
 
+> Bug, [clients](areas/clients.md).
+
 **Problem.** [Entry 3091](3091-written-secrets-are-told-by-likelihood.md) weighed odds in 132 lines. It took `P@ssw0rd#$Pw!x9Q`, and refused about one generated password in 100.
 
 **Fix.** A secret has only letters, digits and `+/=_.-`, unless the settings escape a sign. That also replaces the checks for quotes, comments and invisible characters in a secret's file.

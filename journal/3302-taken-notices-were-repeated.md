@@ -1,5 +1,7 @@
 # Notices that were taken were repeated
 
+> Bug, [invocations](areas/invocations.md).
+
 **Found by** a review. A 204 with a `Content-Length` and a 429 with `Retry-After: 120` each got eight posts in 10 s. A 200 whose body ended late was repeated too.
 
 **Cause.** The sender waited for the whole reply, and read no header.

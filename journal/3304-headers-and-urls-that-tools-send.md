@@ -1,5 +1,7 @@
 # Headers and URLs that tools send were refused
 
+> Bug, [clients](areas/clients.md).
+
 **Terraform** sends `x-amz-transition-default-minimum-object-size` with lifecycle rules, and waits to read it back. A constant reply would leave its other value waiting, so one bit is stored with the rules.
 
 **CreateMultipartUpload** now repeats the checksum's algorithm and type, from the note that the upload keeps anyway.

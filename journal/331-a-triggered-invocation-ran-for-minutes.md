@@ -1,5 +1,7 @@
 # A triggered invocation could run for four minutes
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 With no fault, a triggered function that made 9,900 appends was still running and writing after 43 s.

@@ -1,5 +1,7 @@
 # A trigger stopped once 128 events waited
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 When 128 of a trigger's events in one shard needed a shard that was down, no later event was sent until it returned, though those did not need it.

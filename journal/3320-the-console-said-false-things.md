@@ -1,5 +1,7 @@
 # The console and `status` said false things
 
+> Bug, [clients](areas/clients.md).
+
 A review in Chromium found three. "13 groups degraded" was shown both when all data worked and when none did. "None has
 failed" was shown after a restart, while `invocations --failed` listed 31. A dead node "led" four shards, and the header
 stayed "settled" after the console's own node had died. In each, a figure that was at hand stood in for the one named.

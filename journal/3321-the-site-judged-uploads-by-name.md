@@ -1,5 +1,7 @@
 # The example site judged uploads by name, and showed the wrong photo
 
+> Bug, [clients](areas/clients.md).
+
 A review in Chromium found that an `.MTS`, or an MP4 without an extension, went to the photos' bucket, failed in
 `thumbnail`, and was deleted as damaged.
 

@@ -1,5 +1,7 @@
 # Triggers that write under one another's prefix multiplied
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading, and then in a test: six triggers on one prefix, each writing once under it, made 1,956 invocations from one write.

@@ -1,5 +1,7 @@
 # A burst of long calls of a cheap function all timed out
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 Of 120 calls of 3 s to a function that is usually cheap, about 100 were accepted and none succeeded.

@@ -1,5 +1,7 @@
 # Upgrading from V47
 
+> Decision, [testing](areas/testing.md).
+
 **Problem.** Only V37 and V40 were listed as released, so the next change of a format would have refused the folders of a37c69a0. The commit, admission and deletes are about to change, and no test held them to what V47 stored.
 
 **V48** has the same formats as V47. It exists so that `commandFormat()` and a folder's seal tell V47's work from later work. V47 is not in `ALSO_SPOKEN`: rolling from it would keep its protocol between nodes, which is what is to be redesigned. So the upgrade needs a stop.

@@ -1,5 +1,7 @@
 # The quick tests needed codecs
 
+> Bug, [testing](areas/testing.md).
+
 **Found** in a fresh clone, where 18 quick tests failed. `run_tests.sh` tells a class's needs from the fixtures that its source names. `IntraRefreshTest` and `MpegStreamEndsTest` name none, since `NumberedClips` holds their bench.
 
 | Option | Verdict |

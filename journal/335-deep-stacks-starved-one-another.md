@@ -1,5 +1,7 @@
 # A flood of calls with deep stacks made no progress
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 Once [stacks were charged](196-stacks-and-histories-were-in-no-budget.md), 200 clients of a function with a stack of 8 MiB got no success from a node of 1 GiB in 25 s, and 172 calls timed out. Alone a call takes 0.08 s.

@@ -1,5 +1,7 @@
 # A flood of a function with many writes all timed out
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 600 clients called a function with 100 appends for 12 s, on three nodes of a very busy machine, where one call alone took 5 s. All 350 that were accepted timed out.

@@ -1,5 +1,7 @@
 # `bench placement --rows arca` printed a wrong ratio
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 It printed 551 times `pull` where 197 is right (journal 125).

@@ -1,5 +1,7 @@
 # A run that kills its node before it is accepted is not counted
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading ([journal 35](35-acceptance-rides-with-the-first-step.md)), and now in the simulator: resends of one id, whose function kills its node, kill more nodes than it has attempts. No way for a function to do that is known.

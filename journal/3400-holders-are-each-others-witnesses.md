@@ -1,5 +1,7 @@
 # A shard's holders cannot be each other's witnesses
 
+> Decision, [replication](areas/replication.md).
+
 **The rule was built in a07e5c1f, and removed again, because it loses a write that rounds keep.** That commit has the code, a model, a simulation and the tests.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Ratis stays, again
 
+> Decision, [replication](areas/replication.md).
+
 [1704](1704-what-ratis-costs.md) gave Ratis only its own frames. A later profile of a37c69a0, on six nodes and eight cores, charged it with its messages and wake-ups too, and
 found that each log entry cost 10 ms of a trivial call's 31. So the question was put again. The gains below are estimates from that profile and from a prototype, and none was built.
 

@@ -1,5 +1,7 @@
 # One bound on unfinished work
 
+> Decision, [load](areas/load.md).
+
 **The problem.** Above capacity nearly everything was late. Each flow had a token bucket that was steered by forecast delays, and a
 flood makes dozens of objects hot, each with a bucket of its own. At a37c69a0, five nodes with real compilers on seven cores of a busy
 machine got 20 small calls a second out on time when 11,000 were offered, and 9 thumbnails of 3,000. Their capacities were 1,750 and 300.

@@ -1,5 +1,7 @@
 # A replaced voter returned with the last sound copy of a block, and deleted it
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading [entry 178](178-a-block-damaged-everywhere-blocked-repair.md). A voter is cut off for long enough to be declared lost, and a block of one file is damaged

@@ -1,5 +1,7 @@
 # A crash is reported afterwards, and no run is logged before
 
+> Decision, [invocations](areas/invocations.md). A crash is reported afterwards, and no run is logged before: built, and taken out.
+
 **This was built, and taken out again.** Commit f0daa55b has it, and [the end of this entry](#why-it-was-taken-out) says why.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A slow call speaks once, and the gateway still proposes
 
+> Decision, [invocations](areas/invocations.md).
+
 **This is in the product since [entry 3650](3650-holders-remember-an-early-run.md).** It was first taken out again with [entry 3450](3450-a-crash-is-reported-afterwards.md#why-it-was-taken-out). Commits 5e572a95, 5b2f5285 and b55ae477 have it.
 With the logged note back and commits of 2 s, an attempt starts up to 4 s late, and its gateway took a queueing one for silent and accepted it. One simulated call in 1,200 then failed, where the test allows none.
 The likely mend is one word from an attempt when it is first held back. The late outcomes that are described below were not caused by this design, and are back too.

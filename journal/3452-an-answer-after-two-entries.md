@@ -1,5 +1,7 @@
 # A plain key is answered after two log entries
 
+> Decision, [invocations](areas/invocations.md).
+
 **This is in the product since [entry 3650](3650-holders-remember-an-early-run.md).** It was first taken out again, only because it rests on [entry 3451](3451-a-slow-call-speaks-once.md). Commit 926e4679 has it.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A revival was taken for a fork, and stopped the last copy's node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading. The survivor had an uncommitted entry, and had heard the digest of a later leader that had another entry at that index. `revive` then stopped it with "has forked".

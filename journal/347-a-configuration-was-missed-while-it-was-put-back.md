@@ -1,5 +1,7 @@
 # A node could stop for a configuration that was just being put back
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading. An append that cuts a tail [puts its configurations back](140-a-cut-tail-forgot-a-move.md) under Ratis's monitor. If that thread stalls for as long as a sync takes,

@@ -1,5 +1,7 @@
 # One table of peers
 
+> Decision, [load](areas/load.md).
+
 ## The problem
 
 Overload was taken for an outage. On four nodes that shared three cores, at ten times their capacity, a37c69a0's probes of healthy shards failed, its breakers opened, leads went round, and 1,252 accepted calls timed out.

@@ -1,5 +1,7 @@
 # Relays for a viral object's look-ups
 
+> Decision, [store](areas/store.md).
+
 ## Why a surge with plain ids was late
 
 For a client with plain ids, 12% of 6,000 calls a second that could share their work had been on time. We suspected the holders. On a37c69a0, 100 clients asked four nodes on three cores for one checksum of one object under different names,

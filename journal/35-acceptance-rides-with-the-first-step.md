@@ -1,5 +1,7 @@
 # Acceptance rides with the first step
 
+> Decision, [invocations](areas/invocations.md). How few commits can an invocation make? Three. Two worked, but weakened a promise for 3 ms. Superseded by [1520](1520-an-invocation-commits-all-or-nothing.md).
+
 **Problem.** A thumbnail made four commits in a row: accept, intent, write, outcome. A function that only reads made two.
 Once a thumbnail's own code took 35 ms, the platform cost more than the function, and a profile of small calls put about
 40% of a node's CPU in consensus.

@@ -1,5 +1,7 @@
 # Derived HEIF pictures were refused
 
+> Bug, [media](areas/media.md).
+
 An editor can crop or turn a HEIC without encoding it again, by making the primary item an `iden` of the old one. We knew only coded items and grids, so such a file
 failed as `bad_media`, as did overlays (`iovl`), grids of derived tiles, and a primary `tmap`.
 

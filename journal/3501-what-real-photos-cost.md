@@ -1,5 +1,7 @@
 # What real photos cost
 
+> Decision, [media](areas/media.md).
+
 These are of a37c69a0's code, in CPU ms of the native build, as single runs on a busy Zen 5 where the same call varied by up to a factor of two. The photos are samples of Immich,
 pillow_heif and exif-samples. Each result is a JPEG.
 

@@ -1,5 +1,7 @@
 # Sound was joined across a hole, and cut frames passed for an ending
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 An Ogg of 5 s that lacked one page gave 4 s, joined. With 8 KiB of zeros in an MP3 or ADTS file, an excerpt from after the hole succeeded, although

@@ -1,5 +1,7 @@
 # What an outside test of the fixes found
 
+> Bug, [store](areas/store.md). Kept deletes can go too early, and other finds of an outside test.
+
 The fixes of entries 3200 to 3261 and 3300 onwards were tried by somebody who had written none of them, at addd41d2. Every find was run on real nodes.
 
 | | The find | State |

@@ -1,5 +1,7 @@
 # A newer clang dropped the step that makes a NaN canonical
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A node without `clang-19` uses whatever `clang` it has. With clang 22, the square root of a negative number had the sign bit set natively, and not on the JVM engine: 21 of the

@@ -1,5 +1,7 @@
 # Deep pictures whose profile is a look-up table lost their shadows
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A linear PNG or TIFF of 16 bits with such a profile kept 15 of sRGB's darkest 65 levels.

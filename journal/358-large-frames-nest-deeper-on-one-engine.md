@@ -1,5 +1,7 @@
 # Very large frames nest deeper on one engine than on the other
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A recursion of 10,000 calls, in a long function with 1,000 locals, succeeded on one engine and trapped on the other.

@@ -1,5 +1,7 @@
 # The allocator lay across two pages
 
+> Bug, [media](areas/media.md).
+
 `thumbnail`'s continuation at its open grew to 25,256 bytes, and `ThumbnailTest` allows 21,504.
 
 The first guess was that the rule against a JPEG's intermediate read the source before the move. It does not, and it runs after the open.

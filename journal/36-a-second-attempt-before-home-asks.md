@@ -1,5 +1,7 @@
 # A second attempt before home asks for one
 
+> Decision, [load](areas/load.md). Does starting a second attempt sooner help? Hardly.
+
 **Problem.** An attempt that dies with its node is noticed after 1.5 s of silence. With
 [late acceptance](35-acceptance-rides-with-the-first-step.md) home does not even know of it at first, which adds 0.75 s.
 

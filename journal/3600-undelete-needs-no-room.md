@@ -1,5 +1,7 @@
 # `undelete` needs no room, and a full disk costs only the oldest deletes
 
+> Decision, [store](areas/store.md).
+
 Finds 1, 2 and 4 of [3550](3550-what-an-outside-test-of-the-fixes-found.md), which replace parts of [3241](3241-a-delete-can-be-undone-for-a-day.md).
 
 ## Putting a version back

@@ -1,5 +1,7 @@
 # A kept delete kept a damaged shard alone
 
+> Decision, [store](areas/store.md).
+
 **Found** in [3221](3221-a-revival-chose-between-two-losses.md): after a revival from a damaged copy, and a delete and a restore of its lost objects, the cluster did not settle.
 
 **Cause.** A state with a lost row is sent to nobody. The row used to go ten minutes after its object's delete, and a kept delete now held it for a day. The shard had one copy for that long.

@@ -1,5 +1,7 @@
 # The rate of sound, clean apertures and dark posters
 
+> Decision, [media](areas/media.md).
+
 These were left open in [3281](3281-copied-segments-did-not-play-alone.md), [3282](3282-bandwidth-was-guessed.md) and [3321](3321-the-site-judged-uploads-by-name.md).
 
 **Sound over its `BANDWIDTH`.** Declaring the worst case would double the figure of every clip, and taking the bits from the video does nothing for a copy. So a segment's sound that exceeds its peak is

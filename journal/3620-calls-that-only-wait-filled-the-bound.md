@@ -1,5 +1,7 @@
 # Calls that only waited filled the bound
 
+> Decision, [load](areas/load.md).
+
 [The bound on unfinished work](3420-one-bound-on-unfinished-work.md) failed three cases of the fault simulations. None was chance. Printing the controller's state at each refusal showed three faults.
 
 | Fault | How it showed | The rule now |

@@ -1,5 +1,7 @@
 # A refusal on the event loop
 
+> Decision, [load](areas/load.md).
+
 **The problem.** With the bound alone, four nodes on five cores served about 2,000 small calls a second, and 1,100 to 1,225 on time when 12,000 were offered.
 A profile gave 0.14 ms for a refusal, where a call cost 2.2 ms. To keep 0.9 of capacity at ten times the load, a refusal may cost 0.025 ms. The kernel's read and write take 0.02 ms on loopback.
 

@@ -1,5 +1,7 @@
 # Background work, and parked calls
 
+> Decision, [load](areas/load.md).
+
 ## A job got visitors refused
 
 Its long turns stood in the callers' queue, five seconds of them made a node refuse everybody, and visitors were weighed by the job's CPU time.

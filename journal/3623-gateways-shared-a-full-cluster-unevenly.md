@@ -1,5 +1,7 @@
 # Gateways shared a full cluster unevenly
 
+> Decision, [load](areas/load.md).
+
 **The problem.** On 240 machines just above capacity, 9 gateways refused while the others let the queues grow, then all cut at once, and later 36 refused most of their sends and 204 none.
 A gateway took only its own refusals for a flood. So one that had none kept the long horizon, and its calls kept the others' calls overdue.
 

@@ -1,5 +1,7 @@
 # Parked calls with no known ending
 
+> Decision, [load](areas/load.md).
+
 **The problem.** [One run of `bench parked`](3622-background-work-and-parked-calls.md) left 150 calls unsettled, and an accepted call must have its outcome within 30 s.
 **The cause is still unknown.** That run's logs and replies were not kept, and one more run did not repeat it.
 

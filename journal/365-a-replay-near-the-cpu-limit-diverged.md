@@ -1,5 +1,7 @@
 # A replay near the CPU limit failed as `replay_diverged`
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading [the fix that saves a closed file at a stop for CPU time](209-a-closed-file-was-lost.md). A program closes a file, computes for about all of

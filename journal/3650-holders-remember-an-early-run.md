@@ -1,5 +1,7 @@
 # Two holders remember an early run
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 A named id had its early run noted in home's log, so that a function which kills its node could not do so for each resend. That was one of a routed call's two entries.

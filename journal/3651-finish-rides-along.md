@@ -1,5 +1,7 @@
 # Finish rides with home's next entry
 
+> Decision, [invocations](areas/invocations.md).
+
 ## The problem
 
 [A plain key's client is answered after two entries](3452-an-answer-after-two-entries.md), but the third was still written, and cost as much as either.

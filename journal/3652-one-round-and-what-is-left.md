@@ -1,5 +1,7 @@
 # One round for every commit, and what a call still costs
 
+> Decision, [invocations](areas/invocations.md).
+
 ## What a call costs
 
 `call_cost.py`, without `Prefer: first-send`, on two clusters of six nodes that shared four cores of a machine at a load average of 150 to 320. They took turns, for four windows of 10 s. No answer was wrong.

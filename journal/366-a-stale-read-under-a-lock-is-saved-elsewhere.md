@@ -1,5 +1,7 @@
 # A stale read under a lock can be saved in another file
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading, and then in a test. A program opens a file for reading, another writes it, and the first takes a lock and copies the file. It succeeds, and

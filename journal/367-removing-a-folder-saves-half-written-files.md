@@ -1,5 +1,7 @@
 # Removing a lock or a folder saves half-written files
 
+> Bug, [store](areas/store.md).
+
 ## How it showed
 
 By reading, and then in a test. A program writes half of a file, makes and removes a folder, and fails. The file then holds that half, although files

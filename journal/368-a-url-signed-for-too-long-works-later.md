@@ -1,5 +1,7 @@
 # A URL that was signed for too long starts to work later
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 The documents admitted it. A Version 2 URL, or any form, that expired in a year got 403 now, and worked once its expiry was within `auth.max_url_life`.

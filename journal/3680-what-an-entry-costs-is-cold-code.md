@@ -1,5 +1,7 @@
 # What an entry costs is cold code, so only work that is left out or batched counts
 
+> Decision, [replication](areas/replication.md). What an entry costs is cold code.
+
 **The aims were missed.** A put of 10 KB costs a tenth less, where the aim was half. A trivial call costs 6% less through these changes. Small GETs were to triple, and are as before.
 
 ## The problem

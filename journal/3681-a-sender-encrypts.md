@@ -1,5 +1,7 @@
 # Under TLS, a sender encrypts on its own thread
 
+> Decision, [clients](areas/clients.md).
+
 ## The problem
 
 In plain text a sender writes to the socket itself. Netty's handler for TLS works only on the event loop, so with TLS every message woke a loop. Local figures hid that, since labs use plain text.

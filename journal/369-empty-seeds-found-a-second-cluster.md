@@ -1,5 +1,7 @@
 # Seeds that were all empty founded a second cluster
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 The documents admitted it. In a test, three seeds returned with empty disks and their old settings while the only other member was down, and founded a new cluster.

@@ -1,5 +1,7 @@
 # Who gets the optimising compiler
 
+> Decision, [clients](areas/clients.md). Is the JVM's optimising compiler worth it on a small node? After two minutes.
+
 ## The problem
 
 A node of two cores was still speeding up after five minutes, and cold nodes missed deadlines (journal 29). Its time is

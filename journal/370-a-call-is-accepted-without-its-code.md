@@ -1,5 +1,7 @@
 # A call that was held up for long could be accepted without its code
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 72](72-code-is-collected-by-asking-the-homes.md) admitted it. In a test, the command that accepts a call is held up while its function is deleted and the

@@ -1,5 +1,7 @@
 # A node that returns only follows
 
+> Decision, [load](areas/load.md).
+
 ## The problem
 
 One restart under load made far more calls late than the crash had. We traced one among five nodes with real compilers, which shared five cores of a busy machine and had

@@ -1,5 +1,7 @@
 # A silent node costs about half a second
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 A killed node's port closes, and that cost no late call. With one of five nodes paused at 700 small calls a second, 391 and 443 calls that went to the *other* nodes were late, most by the same 2.6 s.

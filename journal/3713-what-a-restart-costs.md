@@ -1,5 +1,7 @@
 # What a restart costs, and why it still does
 
+> Decision, [load](areas/load.md).
+
 ## The problem
 
 The aims were 20 core-seconds for one restart, and 99% on time 30 s after a restart of every node. **Both are missed, and no option below was kept.**

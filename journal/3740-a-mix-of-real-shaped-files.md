@@ -1,5 +1,7 @@
 # A mix of real-shaped files
 
+> Decision, [media](areas/media.md).
+
 The mix of phones has clips that are kinder than phones', and HEICs that cost twice as much. So it hid that previews were half of a real
 load. `--mix real` has the same jobs on other generated files. The two older mixes make the same bytes as before.
 

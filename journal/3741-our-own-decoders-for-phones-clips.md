@@ -1,5 +1,7 @@
 # Our own decoders for phones' clips
 
+> Decision, [media](areas/media.md).
+
 ## The problem
 
 On real clips a preview was no faster than the `ffmpeg` command, and the aim was 1.5 times. In the native engine, FFmpeg's decoders with our

@@ -1,5 +1,7 @@
 # More kernels for Opus, which is still behind its peer
 
+> Decision, [media](areas/media.md).
+
 Ten seconds of AAC to Opus took the `ffmpeg` command 0.71 to 0.9 of our time. In our profile the resampler was first, and after it no function had over 6%.
 
 The resampler's usual filter of 80 taps is now straight code. The comb filter, the rotation, Haar's step, the filter before the search for the pitch and two sums work on vectors.

@@ -1,5 +1,7 @@
 # Shards split by their size and their load
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 Shards split only with the number of nodes. At 40,000 thumbnails a second, each of 600 nodes gains 150 GiB of rows a day, so a replica would hold 4.5 TiB after a year. Its repair would take six hours, and a scrub at 16 MiB/s six weeks.

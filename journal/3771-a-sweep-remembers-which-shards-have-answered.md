@@ -1,5 +1,7 @@
 # A sweep remembers which shards have answered
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 Under the brief's churn a shard lacks its majority 0.04% of the time, for 18 s on average and 35 s at most. So one of 2,400 is down 54% of the time, and of [38,400](3770-shards-split-by-size-and-load.md) about fifteen always are.

@@ -1,5 +1,7 @@
 # What a node keeps for each peer and each shard
 
+> Decision, [replication](areas/replication.md).
+
 ## The problem
 
 Five things were thought to grow with the cluster. Each unit was measured in one process on a busy machine, and **the totals are multiplied, not run.** A node is taken to serve 67 calls a second, and to have [a year's shards](3770-shards-split-by-size-and-load.md).

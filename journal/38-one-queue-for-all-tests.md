@@ -1,5 +1,7 @@
 # The tests of all modules share one queue
 
+> Decision, [testing](areas/testing.md). How does the suite stay under 15 minutes? All modules' tests share one queue. Superseded by [1501](1501-a-quick-suite-and-a-shorter-whole-one.md).
+
 ## The problem
 
 `./driftwood test` took 12 of the 15 minutes that it may take on 32 cores. Maven tests a module only when those before it

@@ -1,5 +1,7 @@
 # A returning voter deleted the last sound block before it was asked for it
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading [entry 345](345-a-replaced-voter-deleted-the-last-sound-copy.md), and then shown in tests. A block was sound only on a voter that had been replaced. The holders that had a note

@@ -1,5 +1,7 @@
 # Where the time goes on separate machines
 
+> Decision, [testing](areas/testing.md).
+
 ## The questions
 
 One machine holds four nodes of 8 cores, each with three quarters of all objects and all on one disk. So it cannot answer these, for the mix of phones:

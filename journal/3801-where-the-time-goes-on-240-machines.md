@@ -1,5 +1,7 @@
 # Where the time goes on 240 machines
 
+> Decision, [testing](areas/testing.md).
+
 The main job at the largest size that could be borrowed: **240 nodes of 8 cores and 16 clients, which is 40% of the customer's 600.** It ran once, at ea82c902, by [this method](3800-where-the-time-goes.md#the-method), on Zen 4 cores with 960 shards.
 No answer was wrong, of 2.4 million replies and 20,404 outputs that were read back. No history was checked. Single calls' figures are from one call in four. [Every step's figures](capacity/p-240/table.md) are kept.
 

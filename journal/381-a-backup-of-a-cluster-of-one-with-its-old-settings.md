@@ -1,5 +1,7 @@
 # A backup of a cluster of one was not caught if its settings were restored too
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was the remainder of [entry 153](153-a-backup-of-a-cluster-of-one.md). In a test, the first node of a cluster that had grown started on such a backup after a power cut, and served a read that lacked a saved write.

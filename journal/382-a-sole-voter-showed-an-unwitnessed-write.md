@@ -1,5 +1,7 @@
 # A sole voter acted on an entry before it was witnessed
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading [entry 151](151-a-recent-copy-passed-across-a-reboot.md), and then shown in tests. With its witness down, a shard's only voter left a write in doubt but returned it to a reader.

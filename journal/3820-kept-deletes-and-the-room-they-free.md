@@ -1,5 +1,7 @@
 # Kept deletes and the room that they free
 
+> Decision, [store](areas/store.md).
+
 Three faults of [3600](3600-undelete-needs-no-room.md), which its author suspected and an outside test confirmed.
 
 | Fault | Mend | Test |

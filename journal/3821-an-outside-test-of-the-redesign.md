@@ -1,5 +1,7 @@
 # An outside test of the changes since 30149166
 
+> Decision, [testing](areas/testing.md).
+
 Somebody who wrote none of them read them, and recorded what clients sent and got under faults. No lost write, doubled effect, stale read or refused call that ran was found.
 
 ## Recorded runs

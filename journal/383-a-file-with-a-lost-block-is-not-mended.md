@@ -1,5 +1,7 @@
 # A file that has lost a block for good is not mended elsewhere
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading [entry 178](178-a-block-damaged-everywhere-blocked-repair.md), and then shown in a test: a second damaged block stayed damaged, though two holders had it.

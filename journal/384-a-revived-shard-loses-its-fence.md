@@ -1,5 +1,7 @@
 # A revived shard can take a write to a deleted bucket
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading [entry 320](320-a-revival-let-a-write-into-a-deleted-bucket.md), and then shown in a test with a scripted log. It was not tried on real nodes.

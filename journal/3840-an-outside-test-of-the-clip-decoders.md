@@ -1,5 +1,7 @@
 # An outside test of the clip decoders
 
+> Decision, [media](areas/media.md).
+
 ## The problem
 
 Entry 3741 put decoders of our own before FFmpeg's, ended reading earlier, and changed Opus's kernels. Somebody who wrote none of it

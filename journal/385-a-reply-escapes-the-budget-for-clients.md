@@ -1,5 +1,7 @@
 # A reply could escape the budget for clients
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown in a test of `Client` alone.

@@ -1,5 +1,7 @@
 # A replica that lacked entries spoke as a sound peer
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown with scripted peers. It matters only if both copies of a write are gone: the shard then carried on without it, instead of waiting for an operator.

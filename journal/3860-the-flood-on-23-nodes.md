@@ -1,5 +1,7 @@
 # The flood on 23 nodes, where the sender is the limit
 
+> Decision, [load](areas/load.md).
+
 **The bound is not shown to hold 0.9 of capacity on 23 nodes, and its capacity was 0.91 of a37c69a0's.** An outside check ran on a quiet machine of 32 cores, three times for each version in turn.
 It has real compilers, small calls with routed ids and Zipf 0.9, and one Python process as its sender. It finds the highest rate with 99% on time, and then offers twice and ten times that for 20 s each. Every run failed.
 

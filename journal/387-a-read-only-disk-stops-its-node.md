@@ -1,5 +1,7 @@
 # A read-only disk stops its node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading [entry 171](171-a-candidate-on-a-full-disk-never-stood-again.md), whose replicas wait for such a disk. In a test, a node whose folder turned read-only stopped with status 70.

@@ -1,5 +1,7 @@
 # A thumbnail skips what it does not need
 
+> Decision, [media](areas/media.md). What does the sandbox cost a thumbnail? Little. A decoder that skips detail gained far more.
+
 ## The problem
 
 Guests were most of a node's CPU time, at 1.5 to 2 times their native build. We meant to close that gap in the engine.

@@ -1,5 +1,7 @@
 # A window beats a mapping
 
+> Decision, [continuations](areas/continuations.md). Should an object be mapped into the function? No. Copying through a small window is as fast, and safe.
+
 ## The problem
 
 Arca's case resizes a 12.8 MB picture by the nearest pixel, which is about 1 ms of work, and it cost a node 55 ms. A

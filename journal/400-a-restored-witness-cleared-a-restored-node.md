@@ -1,5 +1,7 @@
 # A witness that was restored too cleared a restored node
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Entry 158](158-what-cannot-be-told-apart.md) called it impossible to catch. A node and its witness were restored from copies of their folders, both machines rebooted, and a saved write was lost.

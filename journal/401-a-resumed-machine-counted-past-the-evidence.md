@@ -1,5 +1,7 @@
 # A machine that was resumed from a snapshot could count past the evidence
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown with scripted nodes. The documents said that such a machine retires at the first answer from a witness that knows better. If it was cut off for a while first, it did not.

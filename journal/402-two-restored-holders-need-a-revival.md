@@ -1,5 +1,7 @@
 # A shard needs a revival after two of its holders are restored
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The documents admitted it. In a test, two of three nodes are put back to copies that have every write. Both retire, and the shard stays down.

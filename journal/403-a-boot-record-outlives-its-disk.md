@@ -1,5 +1,7 @@
 # A boot record outlives its disk
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A node whose data folder is emptied leaves its record in `/dev/shm` until the machine reboots. We checked by reading whether that can give a wrong verdict.

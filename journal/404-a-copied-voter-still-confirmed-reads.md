@@ -1,5 +1,7 @@
 # A voter still confirmed reads after a copy of its disk had been started
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown in a test. A copy of a node's disk is started on another machine, elects a leader with one peer, and saves a write. The first machine and the other peer

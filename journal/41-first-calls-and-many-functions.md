@@ -1,5 +1,7 @@
 # First calls, and many functions
 
+> Decision, [continuations](areas/continuations.md). How does code reach a node before its first call? Nodes load the newest builds unasked.
+
 ## The problem
 
 A function's first call on a node should wait at most three times as long as a warm one. A warm thumbnail waits about

@@ -1,5 +1,7 @@
 # The changelog of 0.3.0, before it was shortened
 
+> Decision, [testing](areas/testing.md).
+
 The changelog had grown to 6,600 words, most of them fixes to features that no release had. It now says what a user of 0.2.0 gains and must do.
 These are the sections that it had, as of 5920e76a, without their links.
 

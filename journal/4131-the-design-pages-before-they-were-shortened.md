@@ -1,5 +1,7 @@
 # The design pages, before they were shortened
 
+> Decision, [testing](areas/testing.md).
+
 A review found the pages on invocations, replication and load full of private words, and each change of a threshold outdated them. They now give each rule and its reason, and leave thresholds and special cases to the code.
 The glossary and the catalog went into the architecture page. The list of features' promises only repeated each feature's page.
 

@@ -1,5 +1,7 @@
 # A newcomer overwrote the last sound copy of a block
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and shown in a test. A node joined a shard with an old copy of a file that had lost its last byte. One block was sound in that copy and on no voter. The node replaced the copy with one that had zeros there.

@@ -1,5 +1,7 @@
 # A disk without a free byte elected no leader that could serve
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 Another program had taken all of one voter's disk, ballast included, and the leader stopped. The other two were a majority, and every read failed. [Entry 176](176-a-full-holder-served-no-reads.md) left that open.

@@ -1,5 +1,7 @@
 # Opening a file at a stalled disk had no deadline
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and shown in tests. A read never ended if its node's disk did not open the file, or did not give the version's row. Nor did a read through a node with a frozen disk, once

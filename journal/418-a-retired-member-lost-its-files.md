@@ -1,5 +1,7 @@
 # A retired member's tables were kept, and its files deleted
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and shown on a real node. The node lost its identity and its map, and founded another cluster. Its old logs and tables went to `retired/`, where they are kept

@@ -1,5 +1,7 @@
 # Six hundred nodes
 
+> Decision, [replication](areas/replication.md). What breaks at 600 nodes? Not what we expected: the client, the search for leaders and the JIT.
+
 ## The problem
 
 Nothing larger than 24 nodes had run. We read the system for whatever grows with the cluster, and then ran 12, 48, 152 and

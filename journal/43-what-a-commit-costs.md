@@ -1,5 +1,7 @@
 # What a commit costs, and how many commands share one
 
+> Decision, [replication](areas/replication.md). How do commits get cheaper? Commands share an entry, and a busy node waits for more of them.
+
 ## The problem
 
 Every invocation commits two or three times and looks up at least once. In a large cluster a group sees only some tens of

@@ -1,5 +1,7 @@
 # SQLite stayed locked for ever if its invocation failed just after a commit
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 The README admitted it. An invocation that failed between saving its database and removing `NAME.lock` kept everybody out. So did one that saved any other file during a query.

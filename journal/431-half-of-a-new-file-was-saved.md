@@ -1,5 +1,7 @@
 # Half of a file that was created with `O_EXCL` was saved
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By reading, and then in a test. A program creates a file with `O_EXCL`, writes half of it, looks another name up, and fails. The object then holds that half.

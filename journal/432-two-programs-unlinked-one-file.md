@@ -1,5 +1,7 @@
 # Two programs both unlinked one file
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By reading, and then in a test. Workers take a job from a queue by unlinking its file. On Linux one succeeds. Here all that had looked it up in time did, so the job ran twice.

@@ -1,5 +1,7 @@
 # Valid scripts failed with `cpu_limit` on the JVM engine
 
+> Bug, [continuations](areas/continuations.md).
+
 **This is only partly fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Quiet groups sleep
 
+> Decision, [replication](areas/replication.md). Why does an idle node use CPU? Heartbeats. Groups now share them, and quiet ones send fewer.
+
 ## The problem
 
 [Entry 15](15-what-an-idle-node-does.md) left an idle node at 8% to 10% of a core on one host, against a goal of 5%. And its

@@ -1,5 +1,7 @@
 # Eight slow loads held up all other loads of code
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading. While eight modules of 2 MiB or more crossed slow links, or came from a slow disk, no other module could be fetched, and the wait had no deadline.

@@ -1,5 +1,7 @@
 # Replies to resends and look-ups were in no budget
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading. A resend of a few hundred bytes made its home's leader hold the whole record, of up to about 1 MiB, until the gateway had read it. And the gateway did not

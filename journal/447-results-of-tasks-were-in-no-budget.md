@@ -1,5 +1,7 @@
 # The results of a fork's tasks waited in no budget
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading ([journal 194](194-forks-deadlocked-on-memory.md)). While a parent waited for memory, up to eight results of 4 MiB could queue for it, for each fork on the node.

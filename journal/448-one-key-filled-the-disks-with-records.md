@@ -1,5 +1,7 @@
 # A key that may only invoke could fill the disks
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 The documents admitted it, and `RecordsFillDisksTest` relied on it. Such a key's records filled the disks down to the reserve. Everybody's new objects and invocations were then refused, for up to a day.

@@ -1,5 +1,7 @@
 # Listings of a large catalog killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 It was found by reading the routes whose largest replies had not been tried. With 1,000 keys of 4 KB, 500 requests for `/v1/keys` at once ended a node of 512 MiB that had 128 carrier threads.

@@ -1,5 +1,7 @@
 # Which waits can be removed, and two races that were real
 
+> Decision, [replication](areas/replication.md). Which outages must wait for an operator? Those that look exactly like a lost write.
+
 ## The problem
 
 Five situations stopped a cluster, or part of one, until somebody stepped in. Reviews had also read two races that nobody

@@ -1,5 +1,7 @@
 # Each election left a configuration in memory
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 In the class histograms of [a soak](451-what-grew-in-the-soak.md), Ratis's configurations on one node only ever rose, from 50 to 87 in twenty minutes on a machine that was busy enough to cause elections.

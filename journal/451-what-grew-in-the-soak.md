@@ -1,5 +1,7 @@
 # A node's memory had never been seen to level off
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 In [the first soak](75-an-hour-of-deploying-and-calling.md), resident memory still rose by 3 to 5% in the last twenty minutes.

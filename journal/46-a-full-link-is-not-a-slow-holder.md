@@ -1,5 +1,7 @@
 # A full link is not a slow holder
 
+> Decision, [store](areas/store.md). Why did downloads break off on a busy link? Readers took the link for a slow holder, and asked again.
+
 ## The problem
 
 One download had broken off after its first MiB on a busy link of 100 Mbit/s, and nobody knew why.

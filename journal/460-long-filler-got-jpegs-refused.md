@@ -1,5 +1,7 @@
 # Long filler that is not zeros got some JPEGs refused
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 With over 64 such bytes before its end marker, a progressive, CMYK or RGB JPEG was `bad_media`. So was a progressive one whose filler held a marker.

@@ -1,5 +1,7 @@
 # Garbled JPEGs passed for ones with a little filler
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 We overwrote 1, 16 or 512 bytes in 720 Huffman-coded JPEGs of nine kinds. 112 gave a wrong picture although `djpeg` warned of extraneous bytes or a bad code.

@@ -1,5 +1,7 @@
 # Two joined MP3s were refused
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 `cat a.mp3 b.mp3` was `bad_media` if the second began with an ID3v2 tag. One of Firefox's test files is of that kind.

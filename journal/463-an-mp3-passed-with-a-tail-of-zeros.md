@@ -1,5 +1,7 @@
 # An MP3 passed with a short tail of zeros
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 With its last 100 to 2,000 bytes zeroed, an MP3 that states no length succeeded, 25 times of 25, and ended early. One that states it did so 14 times.

@@ -1,5 +1,7 @@
 # The sound of an MP4 with several edits was misplaced
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 It was 8 ms off after two cuts. With random lists of two to five pieces, the length was up to 182 ms off, and none of 35 excerpts matched its samples.

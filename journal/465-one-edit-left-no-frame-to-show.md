@@ -1,5 +1,7 @@
 # A clip with one edit had "no frame to show"
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 An undamaged clip was `bad_media` if its only edit began after the first group of H.264 with intra refresh, or lay within one long frame, as in a trimmed recording of a screen.

@@ -1,5 +1,7 @@
 # Opus in WebM ended late, and `probe` called mono MP3 in an MP4 stereo
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 We compared 680 real clips and recordings with `ffmpeg` and `ffprobe`, and looked at every difference.

@@ -1,5 +1,7 @@
 # A shard freezes to split
 
+> Decision, [replication](areas/replication.md). How does a shard split? It stops writes for a fifth of a second, and moves no file.
+
 **Problem.** Six nodes found 24 shards. On 60 nodes that is one or two replicas each, so the fullest node holds twice
 what the emptiest does, and 36 of them lead nothing. Founding with 240 shards gives the first six nodes 120 replicas each, and only
 moves the limit. Shards have to split, with everything that makes a write happen once.

@@ -1,5 +1,7 @@
 # A resend at the end of a short retention ran again
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 290](290-a-late-command-ran-an-id-again.md). With `invocation.keep_records=10s`, a resend reached its gateway in the record's last second, and its command

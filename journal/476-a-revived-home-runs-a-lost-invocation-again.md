@@ -1,5 +1,7 @@
 # A revived home runs a lost invocation again (open)
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [The operator's page](../docs/recovery.md#when-two-of-three-disks-are-lost) admitted it. Two of a home's three disks are lost, the survivor had not heard of an invocation, and

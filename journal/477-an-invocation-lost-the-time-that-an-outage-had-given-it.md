@@ -1,5 +1,7 @@
 # An invocation lost the time that an outage had given it
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 In a trace of `LONG_OUTAGE`, an invocation that had written waited 16 s for a shard that it was to write. It was failed as `timed_out` 7 s after the shard's return,

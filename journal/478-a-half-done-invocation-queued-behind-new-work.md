@@ -1,5 +1,7 @@
 # A half-done invocation queued behind new work
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 In the schedules of `LONG_OUTAGE` that still fail in its strict form, a retry had 2 to 3 s left and needed about 1 s of CPU time. Its turns waited up to 0.8 s each, behind the

@@ -1,5 +1,7 @@
 # Five power cuts failed an invocation
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 295](295-a-silent-home-failed-what-had-written.md) left it open. Five outages that each killed an invocation's attempt ended it as `too_many_attempts`, after it had written.

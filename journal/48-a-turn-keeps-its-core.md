@@ -1,5 +1,7 @@
 # The oldest function goes first, and keeps its core
 
+> Decision, [load](areas/load.md). In what order do functions get a core? Oldest first, and each keeps it for a while.
+
 ## The problem
 
 Goodput ends where 1% of calls take over a second. In a saturated reference lab the median wait was 308 ms and the p99

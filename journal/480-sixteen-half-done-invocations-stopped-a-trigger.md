@@ -1,5 +1,7 @@
 # Sixteen half-done invocations stopped a trigger
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 332](332-a-trigger-stopped-at-128-waiting-events.md) left it open. Once 16 of a trigger's invocations in one shard had written and then waited for a shard that was down, no other event there was sent.

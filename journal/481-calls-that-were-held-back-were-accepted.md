@@ -1,5 +1,7 @@
 # Calls that were held back were accepted, and timed out
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 334](334-a-burst-of-long-calls-all-timed-out.md) left it open. Of 120 calls of 3 s to a function that is usually cheap, 12 succeeded, 36 were refused, and 72 were accepted and timed out.

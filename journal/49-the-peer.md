@@ -1,5 +1,7 @@
 # The peer gets every doubt
 
+> Decision, [testing](areas/testing.md). How does Driftwood compare with sharp and nginx? Ahead on thin links. On fast ones only by its decoder.
+
 ## The problem
 
 Driftwood should beat what a media team would otherwise run: sharp behind HTTP, pulling from nginx. A peer that we set up

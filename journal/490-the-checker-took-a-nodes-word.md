@@ -1,5 +1,7 @@
 # The checker took a node's word for when it owed an answer
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 Every campaign passed while a restarted cluster could wait for its witnesses for minutes. No wait was ever late, an internal error was an allowed reply, and nobody timed a trigger.

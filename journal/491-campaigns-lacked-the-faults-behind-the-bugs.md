@@ -1,5 +1,7 @@
 # Campaigns lacked the faults and requests behind the bugs
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 Forked replicas, forgotten configurations, writes to deleted buckets, uploads that ended twice and locks that did not hold were all found by other means.

@@ -1,5 +1,7 @@
 # A viral object at full size
 
+> Decision, [load](areas/load.md). What breaks at 6,000 calls a second for one object? One key's leader, followers that give up together, and copies that never finish.
+
 ## The problem
 
 Copies, shared work and `bench viral` existed, but had never met 6,000 calls a second. The first run in the reference lab,

@@ -1,5 +1,7 @@
 # A leader with a slow disk held up shards that had a quick majority
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 `./driftwood chaos --faults slow_disk,stalled_disk --seed 9149 --minutes 3` broke ISOLATED: calls were late although two of their shard's three disks were well.

@@ -1,5 +1,7 @@
 # A commit that took over 2.5 s was never confirmed
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading, while looking for where the time goes on slow disks and starved nodes.

@@ -1,5 +1,7 @@
 # A shard that was only slow earned its invocations new time
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 With [the uploads held back](297-two-slow-disks-keep-invocations-pending.md), two slow disks under a mixed load still left three invocations pending after 30.3 to 32.8 s.

@@ -1,5 +1,7 @@
 # One slow shard held back all calls of a function
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 Beside a slow disk, calls that did not need it got 429 (seed 9149). The cause was found by reading, and shown in a test.

@@ -1,5 +1,7 @@
 # Outcomes were late after many nodes restarted into load (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 Six nodes that all restarted on fully busy cores took up to 38 s for an outcome, and up to 50 s with a rack down. 600 nodes took as long, and churn near capacity up to 37 s.

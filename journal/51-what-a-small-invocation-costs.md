@@ -1,5 +1,7 @@
 # What a small invocation costs
 
+> Decision, [invocations](areas/invocations.md). Where does a small invocation's CPU go? Half to consensus, and the rest everywhere.
+
 ## The problem
 
 6,000 calls a second on 24 cores leave 4 ms for each. A checksum of 1 MiB took 25 to 30 ms and over 100 context switches,

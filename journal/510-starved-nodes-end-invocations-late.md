@@ -1,5 +1,7 @@
 # Starved nodes end invocations late (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 With under 0.08 of a core for each holder of a shard, outcomes took up to 49 s (`./driftwood chaos --faults starve --seed 9124`).

@@ -1,5 +1,7 @@
 # Calls wait while a shard's lead moves (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 `./driftwood chaos --seed 526` broke ISOLATED with 11 late calls during a drain. In a campaign on crowded cores, 59 of 176 hand-overs had no leader yet when their 800 ms were over.

@@ -1,5 +1,7 @@
 # Pace by the wait for a thread
 
+> Decision, [load](areas/load.md). Why did an overloaded cluster answer late? The JDK's scheduler starved timeouts, and much work was never shed.
+
 **Problem.** At twice its capacity, with racks cut and nodes paused, a cluster answered after 30 to 45 s, and object errors
 took over 12 s. Admission had three overlapping signals ([27](27-shed-by-the-queue-that-work-meets.md),
 [29](29-a-cold-node-on-too-little-cpu.md)), each only on or off, and object requests and look-ups were not shed at all.

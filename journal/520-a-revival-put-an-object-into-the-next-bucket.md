@@ -1,5 +1,7 @@
 # A revival put a deleted bucket's object into the next bucket of that name
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Entry 384](384-a-revived-shard-loses-its-fence.md) left it open, and a test with a scripted log showed it. An object and then its bucket were deleted, and the shard was revived from a replica that had missed

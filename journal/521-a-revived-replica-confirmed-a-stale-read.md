@@ -1,5 +1,7 @@
 # A revived replica confirmed a stale read
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and shown in a test. A replica had missed three elections when its group was revived from it, and it then saved a write. One of the two that had been given up led the old group again.

@@ -1,5 +1,7 @@
 # A leader refused writes by old news of its followers' disks
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 By reading, `OutOfRoomTest.anElectionOnADiskWithoutAFreeByteLosesNothingAndEndsOnceThereIsRoom` could fail by chance, as it had for [entry 416](416-a-disk-without-a-free-byte-elected-no-leader-that-served.md).

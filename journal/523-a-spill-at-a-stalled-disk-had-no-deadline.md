@@ -1,5 +1,7 @@
 # A spill at a stalled disk had no deadline
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 [Entry 417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md) left it open, and tests showed it. Whoever spilled a continuation waited for the disk without end, and so did that continuation's owner,

@@ -1,5 +1,7 @@
 # A stalled temporary folder failed the calls that needed code
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 It was found by reading [entry 417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md), and shown on three real nodes. One had its temporary folder on a frozen file system, and had yet to load a function.

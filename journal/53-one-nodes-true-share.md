@@ -1,5 +1,7 @@
 # One node's true share
 
+> Decision, [store](areas/store.md). Does a node cope with its share of 90 million objects? Yes, in under 1 GiB.
+
 **Problem.** At the target a node holds 450,000 object entries and 17.5 million invocation records, and no test had more
 than a few thousand. A day of real traffic takes a day to send, so `bench share` applies it to the stopped node's tables with
 the real machines, which took eight minutes. The objects' files are real, but have 512 bytes each.

@@ -1,5 +1,7 @@
 # A journal that a failure had left spoilt the next rollback
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By reading [the release of SQLite's locks](430-sqlite-stayed-locked-after-its-commit.md), and then in a test. An invocation committed a transaction over two databases, and failed before it had

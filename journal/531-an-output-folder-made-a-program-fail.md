@@ -1,5 +1,7 @@
 # A program with an output folder or a temporary file failed if its input was overwritten
 
+> Bug, [continuations](areas/continuations.md).
+
 **This is fixed for new files only.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Frames within a tag were played
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 By attacking [the fix for joined MP3s](462-joined-mp3s-were-refused.md). An ID3v2 tag may hold any file. If one that followed a recording held MP3 or ADTS frames, the call was `bad_media`, or

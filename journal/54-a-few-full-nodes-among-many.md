@@ -1,5 +1,7 @@
 # A few full nodes among many
 
+> Decision, [load](areas/load.md). What if only a few nodes among hundreds are full? They hid in an average, which broke the first promise. Now they say so, and others take their work.
+
 ## The problem
 
 Among [600 cold nodes](42-six-hundred-nodes.md), at least 724 accepted invocations had no outcome after 30 s, and no node was

@@ -1,5 +1,7 @@
 # A key's share refused work on disks that had room
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading [the share](448-one-key-filled-the-disks-with-records.md), which was to stop a key at half of the room that it found.

@@ -1,5 +1,7 @@
 # A lab's log hid that its node had run out of memory
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 A node that had exhausted its heap left nothing in its log. Three tests and the campaigns look for `OutOfMemoryError` there, and could not have found it. They could only see that the node was gone.

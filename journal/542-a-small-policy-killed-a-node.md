@@ -1,5 +1,7 @@
 # A small bucket policy killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 The owner sent 200 copies at once of a policy of 20 KB to a node of 1 GiB with 32 carrier threads, and it ran out of heap. The policy named `s3:GetObject` 600 times, for one resource of 10 KB.

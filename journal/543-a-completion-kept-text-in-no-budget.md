@@ -1,5 +1,7 @@
 # A multipart completion kept its text in no budget
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 By reading. A part's number or checksum may be padded with blanks, up to the 2 MiB of the body. That text could stay on the heap while the completion waited for the store or copied its parts.

@@ -1,5 +1,7 @@
 # The map cannot excuse a witness
 
+> Decision, [replication](areas/replication.md). May a node do without witnesses that were declared lost? No. They came back and cleared an old disk, and a test lost a write.
+
 ## The problem
 
 A disk had to tell half of its witnesses, but did without those that the map had declared lost. A review read that such

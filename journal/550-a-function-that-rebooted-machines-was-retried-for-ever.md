@@ -1,5 +1,7 @@
 # A function that rebooted its machines was retried for ever
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 479](479-five-power-cuts-failed-an-invocation.md). In a test in which every attempt is followed by a new boot, the invocation had not ended after 50 attempts.

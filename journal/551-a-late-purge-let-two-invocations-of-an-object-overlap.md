@@ -1,5 +1,7 @@
 # A late purge let two invocations of an object overlap
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 `TriggerSimulation` did not check that one object's invocations never overlap. With that check, seed 88000659 failed.

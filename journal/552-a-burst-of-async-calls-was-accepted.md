@@ -1,5 +1,7 @@
 # A burst of async calls was accepted, and timed out
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 481](481-calls-that-were-held-back-were-accepted.md) left it open. Of 120 async calls of 3 s to a function that is usually cheap, on three nodes that shared four cores, 17 succeeded, 89 were refused, and 14 were

@@ -1,5 +1,7 @@
 # A burst of unexpectedly many writes was accepted, and timed out
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 [Journal 481](481-calls-that-were-held-back-were-accepted.md) left it open. Of 600 calls with 100 appends each, to a function that usually appends once, 513 were accepted. All of those timed out.

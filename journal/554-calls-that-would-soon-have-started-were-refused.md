@@ -1,5 +1,7 @@
 # Calls that would soon have started were refused
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 481](481-calls-that-were-held-back-were-accepted.md). Of 100 parallel calls of 0.25 s to a new function, on an idle cluster, 58 got 429, and the rest had ended after 4.5 s. About 16 of those refusals were for being held back.

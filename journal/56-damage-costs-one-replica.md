@@ -1,5 +1,7 @@
 # Damage costs one replica, and not the node
 
+> Decision, [replication](areas/replication.md). What should one damaged table cost? That replica, and no longer the whole node.
+
 ## The problem
 
 A bad block in one table retired the whole member, and with it every replica on that node. In seed 3023 that happened 4 s

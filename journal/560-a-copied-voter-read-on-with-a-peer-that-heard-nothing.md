@@ -1,5 +1,7 @@
 # A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was the remainder of [entry 404](404-a-copied-voter-still-confirmed-reads.md), found by reading. With four or more nodes, a copy of a disk is cleared without one peer, elects a leader and saves a write. The first machine

@@ -1,5 +1,7 @@
 # Budgets that fit the heap
 
+> Decision, [load](areas/load.md). How did a node run out of heap with every budget kept? The budgets added up to more than the heap. Now they are sized from it.
+
 ## The problem
 
 Each budget was a share of `memory`, and the heap was another share. Nothing tied the two together. What could be on the

@@ -1,5 +1,7 @@
 # Long uploads failed on disks that were busy with them
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 `./driftwood bench store --only uploads` failed with 503 on a busy disk, although all bytes had arrived. So did 16 uploads of 24 MiB to three nodes whose disks wrote 8 MiB a second:

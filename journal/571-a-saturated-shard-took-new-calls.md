@@ -1,5 +1,7 @@
 # A shard on saturated disks took new calls, and ended them late (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 With [two slow disks](297-two-slow-disks-keep-invocations-pending.md) under a mixed load, eleven invocations waited up to 37.8 s for their outcomes.

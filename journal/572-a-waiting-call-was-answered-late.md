@@ -1,5 +1,7 @@
 # A call that waited was answered after more than 30 s
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 On two slow disks, three calls that waited for their outcomes got their 202 after 38 s.

@@ -1,5 +1,7 @@
 # The holders say what is hot
 
+> Decision, [load](areas/load.md). How do hundreds of gateways learn that an object is hot? Its holders count look-ups, and say so in each reply.
+
 ## The problem
 
 At 600 nodes, 3 to 9% of thumbnails were refused while cores stood idle ([42](42-six-hundred-nodes.md)). A gateway called an

@@ -1,5 +1,7 @@
 # New calls competed with those from before a restart (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 Five of seven nodes restarted under load on crowded cores. Their shards began to answer after 19 s, new calls were run from then on, and shards fell silent again for up to 20 s.

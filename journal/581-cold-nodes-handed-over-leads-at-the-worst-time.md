@@ -1,5 +1,7 @@
 # Cold nodes handed over leads at the worst time
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 After six nodes had restarted on crowded cores, some 15 hand-overs failed within eight seconds of the first elections. Each held up its shard's writes, while invocations from before the restart were running out of time.

@@ -1,5 +1,7 @@
 # Elections among cold nodes timed out
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 Seven nodes restarted under load on two cores, in a build that did not take them for starved. For over 20 s after its replicas were open, a node knew no leader for a third of its groups, and their terms kept rising.

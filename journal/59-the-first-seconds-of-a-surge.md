@@ -1,5 +1,7 @@
 # The first seconds of a surge
 
+> Decision, [load](areas/load.md). Why were its first seconds still late? Every gateway computed the same thing again, and a bad forecast kept them refusing.
+
 ## The problem
 
 [The first runs at full size](50-a-viral-object-at-full-size.md) missed 6,000 calls a second, and we blamed the CPU of

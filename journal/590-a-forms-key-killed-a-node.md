@@ -1,5 +1,7 @@
 # A form that repeats its file's name killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A visitor holds an upload form for one fixed key. He changes its `key` to `${filename}` 1,790 times over, and gives his file a name of 4 KB. The form has 24 KB and is refused, but 150 of

@@ -1,5 +1,7 @@
 # A trigger that repeats its placeholder killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A key that is not the owner's made eight triggers whose arguments hold `{key}` 1,620 times, and wrote 40 objects whose keys are 1 KB of control characters. A node of 1 GiB with 8 processors

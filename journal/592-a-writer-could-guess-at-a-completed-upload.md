@@ -1,5 +1,7 @@
 # A key that may only write could test guesses at another's completed upload
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 One key uploaded `1234` in one part, and completed the upload. Another, which may only write there but knew the upload's id, sent completions that named the MD5 of `1233`, `1234` and `1235`. It got 404, 200 and 404.

@@ -1,5 +1,7 @@
 # Waiting requests kept what they had parsed in no budget
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 3,000 requests for one rendition of a slow function, with `format=auto` and an option of 8 KB of nested objects. 450 were let in and waited. The live heap of a node of 1 GiB was then 275 MB of its 354 MB. The node

@@ -1,5 +1,7 @@
 # Strangers kept parsed headers in no budget
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 2,000 requests without any key announced a body and sent none. The live heap of a node of 1 GiB, which has 354 MB, rose from 18 MB to

@@ -1,5 +1,7 @@
 # A loop is checked before it starts
 
+> Decision, [continuations](areas/continuations.md). And what does it cost other code? A third and more, until checks were made together and before each loop.
+
 ## The problem
 
 Thumbnails were near their native build, but only because their one hot loop had been fitted to the engine by hand.

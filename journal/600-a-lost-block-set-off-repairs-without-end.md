@@ -1,5 +1,7 @@
 # A lost block set off repairs without end, and kept its shard at two replicas
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 On five real nodes, one was killed, and 78 small files had a block damaged on both other holders. Six shards did not promote their newcomers until the killed node returned,

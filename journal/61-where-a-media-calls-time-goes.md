@@ -1,5 +1,7 @@
 # Where a media call's time goes
 
+> Decision, [invocations](areas/invocations.md). And a media call's, outside its function? On waking threads about 200 times. There is no one large cause.
+
 ## The problem
 
 A media call cost 23 to 50 ms outside its function, and a small call 4. We expected one large cause, such as the output's

@@ -1,5 +1,7 @@
 # A test's map never heard that a move was called off
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 `RandomFaultsTest` failed once in a run of the suite: with seed 1 its shard had not settled a minute after the faults. Of 24 more runs, one failed in the same way.

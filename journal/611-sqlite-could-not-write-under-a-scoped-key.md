@@ -1,5 +1,7 @@
 # SQLite could not write under a key that reached only its bucket
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A check from outside called `sql` with a key that could read and write one bucket. Its first write ended as `rejected`: "may not read dev/urandom". The owner's call succeeded.

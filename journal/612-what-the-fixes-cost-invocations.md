@@ -1,5 +1,7 @@
 # What the fixes cost invocations
 
+> Bug, [testing](areas/testing.md).
+
 This is no bug, but the price of all the fixes from a3979d73 to f3e4b4e0 together. Each commit ran three times, in turn, on a quiet machine of 32 cores, and nothing was tuned.
 
 ```sh

@@ -1,5 +1,7 @@
 # Cold code wants huge pages and little inlining
 
+> Decision, [clients](areas/clients.md). Which of the JVM's options make the node's own code cheaper? Huge pages, less inlining, and optimising sooner.
+
 ## The problem
 
 A node's own code runs [in short bursts between functions](61-where-a-media-calls-time-goes.md), with nothing in the caches or the TLB. And in a node's first

@@ -1,5 +1,7 @@
 # A revival destroyed the objects of a bucket whose creation was lost
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 By reading [entry 520](520-a-revival-put-an-object-into-the-next-bucket.md), and then in tests with a scripted log. A write to a new bucket was confirmed, and a revival of the map's group lost the bucket's creation.

@@ -1,5 +1,7 @@
 # The compiler removed a lock
 
+> Decision, [testing](areas/testing.md). How could a lock fail to exclude? The JDK's compiler had removed it. Two options prevent that.
+
 ## The problem
 
 A campaign on nine machines logged one `ConcurrentModificationException`, and 600 nodes logged 42. All were in `Poll.await`, which

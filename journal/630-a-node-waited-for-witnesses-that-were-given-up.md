@@ -1,5 +1,7 @@
 # A node waited for witnesses that an operator had given up
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Entry 902](902-a-revival-passed-over-newer-copies.md) admitted it, and the author then showed it with real replicas. Two of four nodes were named to `revive`. A survivor that revived nothing went on waiting for them

@@ -1,5 +1,7 @@
 # A revived replica could be deleted at the word of those that it had outlived
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A reader noticed that `Replicas.remove` compares terms and not eras. The author showed it by handing a revived replica such a proof. It has not been seen on real nodes.

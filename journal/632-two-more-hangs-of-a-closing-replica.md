@@ -1,5 +1,7 @@
 # Two more ways for a replica to hang as it closed
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 The author found both by reading how Ratis 3.3.0 closes, after [entry 945](945-a-replica-could-hang-as-it-closed.md), and then forced them in tests. Both can follow from a full disk. The thread that looks after a node's replicas closes

@@ -1,5 +1,7 @@
 # A trigger or a key that a revival had lost came back after its removal
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 [Entry 843](843-a-revival-could-leave-two-triggers-of-one-name.md) admitted it for triggers. The author showed it in tests of the real catalog, and found that it holds for keys too.

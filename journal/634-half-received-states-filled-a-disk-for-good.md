@@ -1,5 +1,7 @@
 # Half-received states filled a disk for good
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the store found it. Three equal disks were two thirds full of small objects. One node was down for a few seconds while three of its shards were written, and was then sent their three states at once.

@@ -1,5 +1,7 @@
 # A time of centuries failed every write
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 A tester of the operator's tools set times to `999999d`. The node started and said that it was healthy, but answered every `PUT` and deployment with 500. With `36500d` it worked.

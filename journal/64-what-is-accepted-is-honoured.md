@@ -1,5 +1,7 @@
 # 64. What is accepted is honoured, or the request is refused
 
+> Decision, [clients](areas/clients.md). How is nothing that an S3 client asks for ignored? Each operation lists what it acts on, and the rest is refused. So is a host name that we do not know.
+
 **Problem.** Outside use with the AWS SDK for JavaScript found three ways to get 200 for something that had not happened: a
 host-style request was read as path-style, `x-amz-*` parameters in presigned URLs were dropped, and a part was copied from a
 range that ran past its source. The three clients in our tests did none of these things. The cause was common to all three. The gateway

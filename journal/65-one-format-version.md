@@ -1,5 +1,7 @@
 # 65. One format version, and a fingerprint that guards it
 
+> Decision, [testing](areas/testing.md). How can a format not change unnoticed? One number for all of them, and a fingerprint of the compiled classes. Superseded by [1825](1825-a-format-rises-in-three-steps.md).
+
 **Problem.** A data folder from f1cfbb3 started, was reported healthy, and had lost every large object. Its files had moved from
 `shard-7/ISSUED-NONCE` to `hash-7f/HASH-ISSUED-NONCE`. There were eight format numbers, all of them 1. None covered the names of
 files, and nothing made anyone raise one.

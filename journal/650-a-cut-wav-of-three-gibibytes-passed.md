@@ -1,5 +1,7 @@
 # A WAV of 2 to 4 GiB that was cut short passed (mostly mended)
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 It was the cost of [entry 922](922-an-rf64-of-unknown-size-was-refused.md), and the author showed it with forged sizes. One second of a WAV or RF64 file that claimed 3 GB succeeded as a whole recording.

@@ -1,5 +1,7 @@
 # Vorbis or Opus in an MP4 passed with a hole of zeros (mostly mended)
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 It was left by [entry 983](983-an-mp4-passed-with-a-tail-of-zeros.md), and the author showed it in a test. With a tenth of such a clip zeroed in its middle, `transcode` succeeded without that part of the sound.

@@ -1,5 +1,7 @@
 # A name that really had U+FFFD in it was refused
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A second reader of [entry 864](864-a-local-run-made-two-files-one-object.md) saw it by reading. The same held for an argument of the command line, and for a form's `filename*`.

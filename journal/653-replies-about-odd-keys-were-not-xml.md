@@ -1,5 +1,7 @@
 # Replies about keys that XML forbids could not be parsed
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 The author tried keys with U+0001 and U+FFFF through boto3. It could not begin a multipart upload of such a key, and reported a missing one as `404` and not as `NoSuchKey`. By reading, the upload that was left behind made its bucket's list of uploads unreadable too.

@@ -1,5 +1,7 @@
 # Declarations were still parsed before they were paid for
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 It was left by [entry 961](961-declarations-took-the-heap-before-they-were-paid-for.md), and the author showed it in a test: loading the largest declarations that are allowed took over 8 MiB of the heap that no budget knew of. Seven threads can be doing that at once.

@@ -1,5 +1,7 @@
 # Changes of the catalog that had lost slowed the winner down
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 By the author's reading of what [entry 995](995-a-contested-change-was-left-in-doubt.md) left. `TriggerLimitsTest` could still get a 504 on a busy machine. It did not in two runs with all its processes on one core, the second beside six busy loops, so the cause is known by reading alone.

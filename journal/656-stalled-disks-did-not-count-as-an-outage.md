@@ -1,5 +1,7 @@
 # Stalled disks did not count as an outage at distant nodes
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 It was left by [entry 765](765-a-long-outage-outlasts-what-an-invocation-read.md), whose author found it by reading. A shard that was silent for its stalled disks could outlast the versions that suspended invocations had read elsewhere.

@@ -1,5 +1,7 @@
 # What changed slowly was frozen in an animated WebP
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients and media made a moving preview of a fade from black to white, across which a dot moves. Its last frame had a brightness of 23, and not 249. `thumbnail` of such a GIF gave 164.

@@ -1,5 +1,7 @@
 # What a task or the SDK had read was unknown to the checks against lost updates
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls had four clients add one to a counter. If the read was made by a task of a fork, or with `dw_read`, 21 changes in place succeeded and the counter rose by 18. With an object that was opened before a lock, 60 succeeded and it rose by 11.

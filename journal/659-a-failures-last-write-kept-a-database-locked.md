@@ -1,5 +1,7 @@
 # A failure whose last write shared its commit kept a database locked
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls had a function save a file during a query, and then fail. With the id that the gateway chose, the database stayed locked for ever. With a plain id it did not.

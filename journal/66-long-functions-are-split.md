@@ -1,5 +1,7 @@
 # Long functions are split, and nothing is interpreted
 
+> Decision, [continuations](areas/continuations.md). What runs a function that is too long for a JVM method? It is split. Nothing is interpreted.
+
 ## The problem
 
 The JVM allows a method 64 KiB of bytecode. Endive interpreted any function that did not fit, and that put two things on the

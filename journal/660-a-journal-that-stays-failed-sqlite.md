@@ -1,5 +1,7 @@
 # A journal that stays made SQLite fail between two transactions
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls had three clients make two inserts a call, with `journal_mode=truncate` or `persist`. Of 30 calls, 5 to 9 failed as `conflict`, after their first insert.

@@ -1,5 +1,7 @@
 # Text that tasks printed was garbled
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls had four tasks print a quarter each of a text in UTF-8. The call succeeded, with U+FFFD wherever a character straddled two tasks.

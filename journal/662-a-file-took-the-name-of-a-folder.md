@@ -1,5 +1,7 @@
 # A file took the name of a folder
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls made a folder, and then created a file of that name with `O_EXCL`. Both succeeded. So did renaming a file onto it.

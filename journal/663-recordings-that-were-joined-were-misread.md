@@ -1,5 +1,7 @@
 # Recordings that were joined gave a wrong excerpt (partly mended)
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A tester of clients and media joined two recordings of 20 s. An excerpt of a chained Ogg that began after 5 s stopped with the first stream. One of ADTS whose rate changes began up to 8 s off. One of two FLACs came from the second, and `probe` gave a chained Ogg 10 or 20 s.

@@ -1,5 +1,7 @@
 # Resent completions of an upload slowed each other down (partly mended)
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of clients ran `aws s3 cp` of 256 MiB over uplinks of 25 Mbit/s. Every part was saved, the completion was sent five times, a minute apart, and the command failed with no object.

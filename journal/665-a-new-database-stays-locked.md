@@ -1,5 +1,7 @@
 # A failure in a new database's first transaction can leave it locked (mended in entry 1223)
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A tester of calls had a function open a new database, begin a transaction, append to a log file, and fail. Every later call got `database is locked`.

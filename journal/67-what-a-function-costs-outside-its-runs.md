@@ -1,5 +1,7 @@
 # What a function costs outside its runs
 
+> Decision, [continuations](areas/continuations.md). What bounds idle sandboxes, host calls and compilers? One cache, more polls, and a lease that follows each process.
+
 ## Idle sandboxes
 
 Each loaded function kept two sandboxes for every core, for ever, and only the overflow beyond those was bounded. Now one cache

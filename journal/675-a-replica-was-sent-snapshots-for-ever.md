@@ -1,5 +1,7 @@
 # A replica of a large shard was sent snapshots for ever
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the store restarted a follower of a shard with a table of 700 MB, which took 4 MB of writes a second. It was sent the whole state ten times in 171 s, and never a log entry.

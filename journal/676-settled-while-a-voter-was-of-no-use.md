@@ -1,5 +1,7 @@
 # The status said "settled" while a voter was of no use
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools froze one disk of three. The status said `settled` and `up` for 80 s, and stopping another node, as that allows, stopped all writes.

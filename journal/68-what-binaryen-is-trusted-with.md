@@ -1,5 +1,7 @@
 # What Binaryen is trusted with
 
+> Decision, [continuations](areas/continuations.md). Does preparing a module change what it does? It did twice. Now it is compared with V8.
+
 ## The problem
 
 Binaryen 108 silently changed two valid modules. It misreads a loop that takes parameters, and Asyncify takes a function named

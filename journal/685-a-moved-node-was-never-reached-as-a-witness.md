@@ -1,5 +1,7 @@
 # A node at a new address was never reached as a witness
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools changed `peer.address` of one node and restarted it, as the operator's page says. In a cluster of two, or of three with another node down, every request got 503 from then on.

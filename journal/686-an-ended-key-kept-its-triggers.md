@@ -1,5 +1,7 @@
 # A key that a new secret had ended kept its triggers
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of the operator's tools changed `auth.secret_key`, which is said to end every key, and is the advice after a theft. A key got 403 everywhere. But its trigger went on reading uploads and writing with its rights, and it was still listed.

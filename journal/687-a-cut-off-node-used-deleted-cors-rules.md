@@ -1,5 +1,7 @@
 # A node that was cut off used CORS rules that had been deleted
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester who checked the promises from outside cut a node off, and deleted a bucket's rules at another. Once that had returned, the first node still allowed the old origin, in preflights and in replies.

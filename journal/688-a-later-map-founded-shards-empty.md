@@ -1,5 +1,7 @@
 # After a restore, a later map had shards founded empty (partly mended)
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the operator's tools backed up all storage nodes, let three shards split, and restored the backup. Every object could be read. Then a compute node started, with the map that it had kept.

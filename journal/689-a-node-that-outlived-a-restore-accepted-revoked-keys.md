@@ -1,5 +1,7 @@
 # A node that outlived a restore accepted keys that were revoked later
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A tester of the operator's tools restored all storage nodes from a backup while a compute node ran on. A key that was revoked after that still worked there, and a new key did not.

@@ -1,5 +1,7 @@
 # Files that behave as programs expect
 
+> Decision, [continuations](areas/continuations.md). How do locks, renaming and `/tmp` work on an object store? Markers, conditional saves, and saving just before the next effect. Superseded by [1530](1530-the-overlay.md).
+
 ## The problem
 
 `mkdir` always succeeded, and SQLite locks with it, so twelve concurrent increments all succeeded and left 2. Two more wrong

@@ -1,5 +1,7 @@
 # A download asked its silent holders twice
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `NoMajorityTest.aDownloadThatLosesEveryHolderIsBrokenOffAndDoesNotHang` failed once in a full run of the tests: the download was not broken off within 10 s. The author found it so, and did not reproduce that failure.

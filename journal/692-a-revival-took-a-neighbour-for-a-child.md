@@ -1,5 +1,7 @@
 # A revival took a neighbour for a child, and stranded half a shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A tester of the last fixes had a holder miss a split, lost the other two, and ran `revive`. With 20 shards it failed every time, and the upper half's keys got 503. With 24 it worked.

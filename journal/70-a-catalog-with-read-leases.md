@@ -1,5 +1,7 @@
 # A catalog with read leases
 
+> Decision, [store](areas/store.md). How do names and keys outlive any one group, and still get revoked? Every node has them all, under a lease from the map or from a third of the shards.
+
 ## The problem
 
 A function's name, a key and a bucket were each one system object, and so lived in one shard. A node trusted a look-up for 1

@@ -1,5 +1,7 @@
 # Two revivals of one group shared an era
 
+> Bug, [replication](areas/replication.md). Two revivals of one group shared an era. Its fix is superseded by [1546](1546-one-procedure-for-a-revival.md).
+
 ## How it showed
 
 By reading, and then in a test. A shard was revived from one disk, saved a write, and lost that disk too. Another of the old disks turned up, and the shard was revived from it, into the same era.

@@ -1,5 +1,7 @@
 # After two revivals, a deleted object showed in the next bucket of that name
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Entry 620](620-a-revival-destroyed-the-objects-of-a-lost-bucket.md) left it open, with a test. A revival of the map's group lost a bucket's creation, and the owner made it again, and then deleted its object and the bucket.

@@ -1,5 +1,7 @@
 # A shard whose holders had all retired could not be revived
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Entry 402](402-two-restored-holders-need-a-revival.md) admitted it. It is also what an ordinary restore leads to. Five real nodes were backed up in turn, a few seconds apart, and all were restored. Four retired, since the

@@ -1,5 +1,7 @@
 # A deployment waits for native code
 
+> Decision, [continuations](areas/continuations.md). What serves a function until it has been compiled? Its older version. On the JVM engine, programs ran out of CPU time.
+
 ## The problem
 
 [Journal 41](41-first-calls-and-many-functions.md) judged that a slow first minute was better than a slow deployment. That was

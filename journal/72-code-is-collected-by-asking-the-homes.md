@@ -1,5 +1,7 @@
 # Code is collected by asking the homes
 
+> Decision, [continuations](areas/continuations.md). When may old code be deleted? Once no name points at it, and no home has an invocation that runs it.
+
 ## The problem
 
 Functions could not be deleted, and every module that had ever been deployed stayed in the store. Nodes kept them loaded too: the cache

@@ -1,5 +1,7 @@
 # Too long a key was a trap
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 An `output` of over 1,100 bytes failed a shipped function as `trap`, once it had done all its work.

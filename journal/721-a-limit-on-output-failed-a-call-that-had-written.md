@@ -1,5 +1,7 @@
 # A limit on output failed a call that had written
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 By reading, in the search for other causes like [the limit on effects](276-a-failed-thumbnail-had-written.md). With a small `output_bytes`, five shipped functions saved their

@@ -1,5 +1,7 @@
 # A WebP or AVIF whose tail is zeros got an invented part
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 As [JPEGs did](265-a-jpeg-whose-tail-is-zeros.md). With tails of all lengths zeroed, a wrong picture came of 117 of 124 lossy WebPs, 145 of 148 lossless ones, 138 of 287 animations,

@@ -1,5 +1,7 @@
 # A PNG's last checksum was not read
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 With one bit flipped in the last 600 bytes of a PNG, 8 of 195 gave a wrong picture. So did 7 of 195 with a tail of zeros.

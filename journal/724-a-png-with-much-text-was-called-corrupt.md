@@ -1,5 +1,7 @@
 # A PNG with much text was called corrupt
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A valid PNG with 1,500 chunks of text, or with 20 MB of XMP, was `bad_media`. So was one with an empty chunk of EXIF.

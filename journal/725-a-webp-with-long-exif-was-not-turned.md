@@ -1,5 +1,7 @@
 # A WebP with long EXIF was not turned upright
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A WebP whose EXIF had its first directory at byte 9,000 came out sideways.

@@ -1,5 +1,7 @@
 # A GIF that was cut just before a frame gave a shorter animation
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 It succeeded although its last block announced a frame that did not come.

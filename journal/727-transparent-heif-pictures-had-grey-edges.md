@@ -1,5 +1,7 @@
 # Transparent AVIF and HEIC pictures had grey edges
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A red shape with a hard edge matched `avifdec` to 28 dB at 4:2:0, and to 59 dB at 4:4:4.

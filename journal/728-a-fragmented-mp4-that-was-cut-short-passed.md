@@ -1,5 +1,7 @@
 # A fragmented MP4 that was cut short passed
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 We cut three such clips at about 245 places each. One time in five, `transcode` gave a part of the sound. If a `sidx` box stated the length, `preview` gave the last frame before the cut for any later time,

@@ -1,5 +1,7 @@
 # `keyframe` gave another than the nearest
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 - In a whole MP4 with a `sidx` box, 3 of 9 times gave a keyframe that was not the nearest.

@@ -1,5 +1,7 @@
 # The disk reserve is for the work that frees space
 
+> Decision, [store](areas/store.md). What still works on a full disk? Deleting, expiring, revoking and settling. New work is refused first.
+
 ## The problem
 
 Only object files respected `store.disk_reserve`. A key that could write nothing called a function that printed 256 KiB, and the

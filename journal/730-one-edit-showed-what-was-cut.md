@@ -1,5 +1,7 @@
 # One edit showed and played what was cut
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 By attacking the fixes for [several edits](464-edited-sound-was-cut-at-whole-packets.md) and for [one](465-one-edit-left-no-frame-to-show.md).

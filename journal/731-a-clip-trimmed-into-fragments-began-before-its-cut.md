@@ -1,5 +1,7 @@
 # A clip that was trimmed into fragments began before its cut
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A clip made by `ffmpeg -ss 1.4 -c copy -movflags frag_keyframe+delay_moov` has an edit that begins at 1.4 s. We began 0.4 s sooner, at the keyframe, as FFmpeg 5.1 does.

@@ -1,5 +1,7 @@
 # Some WAVs that were cut short passed
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Half of an RF64 file, or of a WAV with a `fact` chunk, as A-law and MP3 have, succeeded with half of its sound.

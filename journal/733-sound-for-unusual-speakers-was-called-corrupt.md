@@ -1,5 +1,7 @@
 # Sound for unusual speakers was called corrupt
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 A valid WAV that holds only the two rear or side channels of a mix was "corrupt or truncated". So were six other sets of speakers, of 40.

@@ -1,5 +1,7 @@
 # A WebM with bytes after it was called corrupt
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Three zeros, or a line of text, after a whole WebM or Matroska clip failed any call that reached its end.

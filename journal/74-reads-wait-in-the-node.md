@@ -1,5 +1,7 @@
 # Object reads wait in the node, and not at the disk
 
+> Decision, [store](areas/store.md). Why did slow disks take consensus down? The kernel's reading ahead filled the disk's queue. Now reads wait in the node.
+
 ## The problem
 
 Twelve nodes of 2 cores, on separate virtual machines, served 200 calls a second. Each call read a cold object of 7 MiB and wrote a

@@ -1,5 +1,7 @@
 # The descriptor of a removed folder grew without bound
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 It was found by reading. A function opens a folder in `/tmp`, moves it below a long name, removes it there, and renames the folder that held it. Each round made the descriptor's name 1,000 characters longer,

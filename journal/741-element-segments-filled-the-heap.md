@@ -1,5 +1,7 @@
 # Element segments took the JVM engine's heap outside every budget
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By measuring the heap. With 200,000 empty element segments, each parked run kept 1 MB on the heap and paid for 210 bytes. A module with one segment of 500,000 entries took 50 MB once it was loaded, and counted for 35.

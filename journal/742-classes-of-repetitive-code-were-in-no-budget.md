@@ -1,5 +1,7 @@
 # The classes of repetitive code were in no budget
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By measuring. A module of 720 KB that repeats one instruction defined 13 MB of classes on the JVM engine, and counted for 0.6 MB. A node keeps up to 512 modules by that count.

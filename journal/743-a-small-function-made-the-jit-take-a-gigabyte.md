@@ -1,5 +1,7 @@
 # A small function made the JIT take a gigabyte
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By asking the JVM what each compilation took. For a function of a few kilobytes with 6,000 locals and 500 loops, C1 allocated 960 MB. Other shapes took 290 to 800 MB, and one took 410 MB of C2.

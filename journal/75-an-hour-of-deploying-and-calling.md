@@ -1,5 +1,7 @@
 # An hour of deploying and calling
 
+> Decision, [testing](areas/testing.md). Does a node level off under an hour of deployments and calls? Within 6%. Memory was still rising slowly.
+
 ## The problem
 
 Reading the code gives [a list of bounds](../docs/placement.md#memory), but not whether the list is complete. `./driftwood bench soak` keeps a cluster

@@ -1,5 +1,7 @@
 # A disk's witnesses are the voters of two shards
 
+> Decision, [replication](areas/replication.md). How did one rack's loss stop the other racks? Witnesses had gathered in it. They became the voters of two shards, until 92.
+
 ## The problem
 
 A node acknowledged nothing unless three of its five [witnesses](23-witnesses-and-vigils.md) answered. It first chose them across racks, but it

@@ -1,5 +1,7 @@
 # A key's triggers could fill a segment of the catalog
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading, and then in a test of the real catalog. One key made triggers whose names hash to one segment, until that was full. The owner's next entry there was refused as "the catalog is full", which is a 507.

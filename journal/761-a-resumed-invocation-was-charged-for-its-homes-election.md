@@ -1,5 +1,7 @@
 # A resumed invocation was charged for its home's election
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 509](509-cold-nodes-end-invocations-late.md), on a fake clock. An invocation that had written was suspended when its home restarted. The home took 18 s to elect a leader, and only then did the holders

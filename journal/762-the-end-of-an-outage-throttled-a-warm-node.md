@@ -1,5 +1,7 @@
 # The end of an outage throttled a warm node
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 580](580-new-calls-competed-with-those-from-before-a-restart.md), by reading and on a fake clock. A node starts while one of its shards has no majority, and serves the other shards for ten minutes.

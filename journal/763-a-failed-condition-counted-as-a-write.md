@@ -1,5 +1,7 @@
 # A write whose condition had failed counted as a write
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 Seed 647 of `LONG_OUTAGE` had failed, unexplained, on the trial of [journal 338](338-an-early-run-is-not-counted.md). We traced it. An invocation's first write failed its condition, and it then waited 18 s to read a shard that was down.

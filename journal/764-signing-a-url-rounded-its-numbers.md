@@ -1,5 +1,7 @@
 # Signing a URL rounded its numbers
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By reading, and then on a cluster. `POST /v1/functions/NAME/urls` with `9007199254740993.0` gave a URL with `9.007199254740992E15`, and `1e400` became the string `"Infinity"`.

@@ -1,5 +1,7 @@
 # A long outage outlasted the versions that a suspended invocation read (mostly mended)
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 A check from outside set `store.keep_replaced` to 20 s, and took down a shard that its calls write for 95 s, while their inputs were overwritten. All 24 failed as `version_gone`, with two of their four writes made.

@@ -1,5 +1,7 @@
 # The simulator runs the witnesses
 
+> Decision, [testing](areas/testing.md). Can the simulator find what witnesses do to availability? Yes, now that it runs them. It found five defects, and corrected several of our claims. A million schedules then passed.
+
 ## The problem
 
 Over a thousand faults on real processes never showed that [one rack's loss could stop the others](76-witnesses-are-the-voters-of-two-shards.md), because it

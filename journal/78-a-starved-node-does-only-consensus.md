@@ -1,5 +1,7 @@
 # A starved node does only consensus
 
+> Decision, [load](areas/load.md). What should a node do with a tenth of a core? Consensus, and nothing else. Below 0.08 of a core, outcomes are still late.
+
 ## The problem
 
 `./driftwood chaos --faults starve --traffic hot_key --storage 12 --racks 4 --compute 0 --rate 40` gives two or three holders of one shard 4% to 15% of a core

@@ -1,5 +1,7 @@
 # A voter that had left and come back refused to vote after a restart
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 In a random test of moves, splits, restarts and damage, a shard stayed without a leader although two sound voters were running and in touch.

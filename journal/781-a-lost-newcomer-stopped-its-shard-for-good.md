@@ -1,5 +1,7 @@
 # A newcomer that was lost during its promotion stopped its shard for good
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 In a random test, a node's disk was lost, and so was the new one a few seconds later. One shard never had a leader again, although two of its three holders were sound and in touch.

@@ -1,5 +1,7 @@
 # A dead newcomer stopped the uploads of a cluster of one or two
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown with real nodes. A third joined a cluster of two, and was killed while it was a listener of some shards. Six seconds later 32 of 60 uploads got 503, although all voters were up.

@@ -1,5 +1,7 @@
 # A former voter that was asked back kept rebooted nodes waiting for ever
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 In a random test, one node retired and all rebooted. Another then waited for its witnesses until the test gave up, although every node was running, and four shards had no leader.

@@ -1,5 +1,7 @@
 # Waiting for a dead shard costs nothing
 
+> Decision, [invocations](areas/invocations.md). What happens to work whose shard is down for an hour? A circuit breaker refuses it early, and what has written is suspended on disk. Superseded by [1520](1520-an-invocation-commits-all-or-nothing.md).
+
 ## The problem
 
 An invocation whose intent named a shard without a majority could neither finish nor fail, since only that shard can settle the

@@ -1,5 +1,7 @@
 # One entry for the common call
 
+> Decision, [invocations](areas/invocations.md). Can a call be one commit and not three? Yes, if its id is routed to its output.
+
 ## The problem
 
 A third of all CPU was spent outside functions, and [a profile](61-where-a-media-calls-time-goes.md) found no hot spot. The cost is

@@ -1,5 +1,7 @@
 # One stranger's TLS key updates filled the heap
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 One connection to the client port, with no key, finished its TLS 1.3 handshake and then asked for new keys 1.4 million times without reading.

@@ -1,5 +1,7 @@
 # Unfinished TLS handshakes were in no budget
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Strangers each sent a hello of 31 KB that lists 4,400 OCSP responders, and then nothing. The live heap of a node of 1 GiB, which has 354 MB, rose from 24 MB to 335 MB with 3,600 at the

@@ -1,5 +1,7 @@
 # A timer kept strangers' closed connections in memory
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 100,000 connections to the peer port in 17 s, each of which sent one byte and hung up, raised the live heap of a node with TLS from 26 MB to 151 MB.

@@ -1,5 +1,7 @@
 # Evictions lent out memory that was still held
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Strangers opened 3,400 connections, waited 4 s, and sent 1,090 short headers on each, 19 MB in all. A node of 1 GiB died with `OutOfMemoryError`.

@@ -1,5 +1,7 @@
 # Batches of deletes killed a node
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A key that may write to one bucket sent 3,400 `DeleteObjects` requests at once, each of 2 KB with 64 keys. A node of 1 GiB died with `OutOfMemoryError`.

@@ -1,5 +1,7 @@
 # A form that was not UTF-8 overwrote another object
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A page in Latin-1 uploads `müller.jpg` and then `möller.jpg` with a key of `u/${filename}`. Both got 204, and both went to one key with U+FFFD in it, so the second replaced the first.

@@ -1,5 +1,7 @@
 # Strangers who kept asking shut out the owner
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Strangers held all 3,707 connections of a node of 1 GiB, and asked for `/v1/health` on each once a second. None of the owner's 12 requests in the next 12 s was answered.

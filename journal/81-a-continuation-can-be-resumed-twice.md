@@ -1,5 +1,7 @@
 # A continuation can be resumed twice
 
+> Decision, [invocations](areas/invocations.md). Can one function visit six holders at once? Yes. A fork is an effect, and its tasks only read.
+
 ## The problem
 
 The slowest calls of the reference mix were contact sheets, which visited six holders one after another. At low load a sheet took 5.1 times as long as a

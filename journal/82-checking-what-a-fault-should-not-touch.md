@@ -1,5 +1,7 @@
 # Checking what a fault should not touch
 
+> Decision, [testing](areas/testing.md). Why did a thousand faults not show that one rack stops the rest? They were short, and nothing judged the bystanders. Both have changed.
+
 ## The problem
 
 The campaigns had passed 1,026 faults, and yet the loss of one rack could stop the other two. They missed it for three reasons.

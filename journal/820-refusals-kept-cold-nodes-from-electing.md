@@ -1,5 +1,7 @@
 # Refusals kept cold nodes from electing their leaders
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 `./driftwood chaos --seed 526` cut the power of seven nodes that shared eight cores. The first request succeeded 26 s after they listened again, and the cluster was still overloaded a minute later.

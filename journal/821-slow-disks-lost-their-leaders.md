@@ -1,5 +1,7 @@
 # Shards that needed a slow disk lost their leaders, and elected none (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 `./driftwood chaos --seed 10003 --traffic triggers --rate 20 --minutes 4` broke ANSWER nine times under two slow disks, with waits of up to 42 s. One shard was silent for the whole fault.

@@ -1,5 +1,7 @@
 # Cold nodes accepted far more than they could finish (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 `./driftwood chaos --seed 514 --storage 9` killed ten nodes that shared eight cores. In the 20 s after their elections, about three calls a second succeeded and commits took seconds, but calls were still accepted.

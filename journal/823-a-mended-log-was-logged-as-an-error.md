@@ -1,5 +1,7 @@
 # A damaged log that was mended was logged as an error
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 `./driftwood chaos --seed 514 --storage 9` broke BOUNDED after `flipped_logs`. The node had logged `RaftServerProxy has failed (STARTING -> EXCEPTION)` as an error, with a stack and no cause.

@@ -1,5 +1,7 @@
 # Campaigns still break promises of time on eight shared cores (open)
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 Each row is one run of `./driftwood chaos`, on eight cores of a host whose other 24 were busy, with the nodes' disks in memory. The default load kept those cores nearly full, so most calls were excused from ISOLATED.

@@ -1,5 +1,7 @@
 # The round of long faults
 
+> Decision, [testing](areas/testing.md). What did long faults find once the fixes were in? No wrong answer, and isolation holds for a rack or a shard. Cuts into halves and the end of a long outage are still misses.
+
 [The extended checker](82-checking-what-a-fault-should-not-touch.md) judged each fix as it landed, and then the whole. Each campaign had a virtual
 machine of eight cores. No campaign in this entry broke SAVED, ONCE, LINEARIZABLE, FRESH, ONE_OUTCOME, RIGHT_RESULT or REPLICATED, and no node died by itself. A seed repeats the
 arrivals and the schedule, but not the nodes' ids, so two runs of a seed can lose different shards.

@@ -1,5 +1,7 @@
 # Colours are converted once the picture is small
 
+> Decision, [media](areas/media.md). What happens to a colour profile? The picture is converted to sRGB once it is small.
+
 ## The problem
 
 `thumbnail` ignored colour profiles and dropped them. Every iPhone photograph is Display P3, so every one came out dull,

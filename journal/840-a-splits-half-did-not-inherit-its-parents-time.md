@@ -1,5 +1,7 @@
 # A split's half did not inherit its parent's time
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 A check from outside on saturated cores killed a home in the middle of a split. The new half was born 11 s after the restart, and its invocations took 32.5 s to fail. Those that were opened had made all their writes.

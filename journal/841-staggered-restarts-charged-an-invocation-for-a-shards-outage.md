@@ -1,5 +1,7 @@
 # Staggered restarts charged an invocation for a shard's outage
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 761](761-a-resumed-invocation-was-charged-for-its-homes-election.md), on a fake clock. A home's holders restart and take 18 s to elect a leader. The holders of the shard that an invocation writes return only after 15 s.

@@ -1,5 +1,7 @@
 # A gateway's slow clock failed new calls after a restart
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 509](509-cold-nodes-end-invocations-late.md), on a fake clock. A restarted home took 20 s to elect a leader. A call that it accepted a second later, from a gateway whose clock was an hour slow, was failed

@@ -1,5 +1,7 @@
 # A revival could leave two triggers of one name
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 760](760-triggers-filled-a-segment-of-the-catalog.md), in a test of the real catalog. A revival lost a trigger that one node still had in its copy. The trigger was made again through another node, and got another slot.

@@ -1,5 +1,7 @@
 # One call with many writes got its function's cheap calls refused
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 It was noted in [journal 336](336-a-flood-of-many-writes-all-timed-out.md), and then run. On three nodes, one call made about a thousand appends before it timed out. While 32 clients called another function on busy cores, 95 of the first function's next 100 calls,

@@ -1,5 +1,7 @@
 # One parser reads HEIC and AVIF, a row of tiles at a time
 
+> Decision, [media](areas/media.md). How is a phone's HEIC read, and what do all these formats cost? Tile by tile, with a parser of our own. The module is five times as large.
+
 ## The problem
 
 Phones write HEIC: a grid of 48 HEVC pictures of 512 x 512, with a rotation and a profile, in a container that AVIF shares.

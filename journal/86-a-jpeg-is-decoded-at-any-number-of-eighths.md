@@ -1,5 +1,7 @@
 # A JPEG is decoded at any number of eighths
 
+> Decision, [media](areas/media.md). How is a JPEG fast at every size, without SIMD? Only the wanted frequencies are kept, laid out so that plain loops transform them.
+
 ## The problem
 
 [Journal 39](39-a-thumbnail-skips-what-it-does-not-need.md) made one size fast: an eighth, which is what our own benchmark

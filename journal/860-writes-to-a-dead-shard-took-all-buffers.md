@@ -1,5 +1,7 @@
 # Writes to a shard that was down took every buffer
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 Two of five nodes of 1 GiB were killed. One node then got 20 uploads a second, of 500 KB, for keys whose shards were down. Of 40 downloads and uploads on healthy shards at that node, 12 got 503

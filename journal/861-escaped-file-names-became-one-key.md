@@ -1,5 +1,7 @@
 # Escaped file names in forms became one key
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 With a key of `${filename}`, a file that was named by `filename*=UTF-8''m%FCller.jpg` got U+FFFD in its key, as any other such byte would. A file named `5" disk.jpg`, from a

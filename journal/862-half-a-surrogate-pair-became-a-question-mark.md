@@ -1,5 +1,7 @@
 # Half of a surrogate pair became a question mark
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A string that is cut in the middle of an emoji ends in half of a surrogate pair. The Java client sent that as `?`, so calls with different such outputs named one object, and it signed URLs for that object too.

@@ -1,5 +1,7 @@
 # A few long hellos closed honest TLS handshakes
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 A peer's handshake was closed when strangers began 300 others, of 16 KB each, before its second message. One mebibyte from 16 connections is enough for that, so a

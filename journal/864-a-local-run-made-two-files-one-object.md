@@ -1,5 +1,7 @@
 # A local run made two files one object
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `driftwood run --objects` accepted a folder with `müller` and `möller` in Latin-1. Both names decode to one, so the function would see only one of the files.

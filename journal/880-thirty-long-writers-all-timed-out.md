@@ -1,5 +1,7 @@
 # Thirty calls of 200 writes were all accepted, and all timed out half done
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 Seven nodes shared eight cores, without any fault. One call of 200 writes took 7 to 8.6 s. Thirty at once were all accepted, and each failed as `timed_out` after about 100 writes. So did 53 calls of 40 writes.

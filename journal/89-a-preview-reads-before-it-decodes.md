@@ -1,5 +1,7 @@
 # A preview reads before it decodes
 
+> Decision, [media](areas/media.md). How is a preview always the frame that was asked for? It chooses from the packets before it decodes any. Real files found five more faults.
+
 ## The problem
 
 `preview` decoded at most about 30 frames from a keyframe, and then returned the frame that it had reached. At x264's default

@@ -1,5 +1,7 @@
 # Loops that stand in for assembly
 
+> Decision, [media](areas/media.md). Can scalar C keep up with FFmpeg's assembly? Nearly, for H.264 and HEVC, with 440 lines of loops that vectorise. Not for VP9 and AV1. Superseded by [1644](1644-vector-kernels-for-ffmpeg.md).
+
 ## The problem
 
 A frame far from its keyframe cost 2.1 to 2.6 times what ffmpeg takes on one thread, and the aim is 1.7. FFmpeg's own builds

@@ -1,5 +1,7 @@
 # After a revival, functions' versions were not exact in JavaScript
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 By reading [entry 700](700-two-revivals-shared-an-era.md), and then in a test. After a revival of the map's group a function's version was about 8 times 10^17. A client that reads JSON numbers as doubles,

@@ -1,5 +1,7 @@
 # A full set of deletion notes hid saved objects
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Entry 701](701-a-deleted-object-showed-after-two-revivals.md) admitted it, and a test showed it. A revival lost a bucket's creation, many other buckets were deleted, and the owner made the bucket again. A later revival of

@@ -1,5 +1,7 @@
 # A revival from retired copies passed over newer ones
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 By reading [entry 702](702-a-shard-whose-holders-had-all-retired-was-lost.md), and then in tests with real replicas.

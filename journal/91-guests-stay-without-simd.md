@@ -1,5 +1,7 @@
 # Guests stay without WebAssembly SIMD
 
+> Decision, [continuations](areas/continuations.md). Should guests have WebAssembly SIMD? No. It gained a quarter at most, and lost on two workloads of three. Superseded by [1660](1660-vectors-through-the-runtime.md).
+
 ## The problem
 
 Codecs spend most of their time in loops that vector instructions speed up. Today a module is scalar, and the native engine has

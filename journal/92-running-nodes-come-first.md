@@ -1,5 +1,7 @@
 # Running nodes come first
 
+> Decision, [replication](areas/replication.md). Who waits for witnesses: a running node in a cut, or a node that starts? The one that starts. A round needs two witnesses out of many, so halves keep running.
+
 ## The problem
 
 A node needed [half of up to six witnesses](76-witnesses-are-the-voters-of-two-shards.md). Six nodes that were cut into halves, or lost three at once, all stopped,

@@ -1,5 +1,7 @@
 # A whole clip that ends in a list of packets was called truncated
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 By attacking [the fix for cut fragments](728-a-fragmented-mp4-that-was-cut-short-passed.md). A fragment may have its `mdat` before its `moof`, and a last `moof` may be empty. FFmpeg reads every packet of the first kind, and both

@@ -1,5 +1,7 @@
 # One edit of Vorbis began late
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 Vorbis in an MP4 that was trimmed began 64 to 832 samples late, and could end 17 ms early. FFmpeg 5.1 does the same. We compared both with the sound from before it was encoded.

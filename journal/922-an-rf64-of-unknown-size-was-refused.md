@@ -1,5 +1,7 @@
 # An RF64 file of unknown size was called truncated
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 By attacking [the fix for cut WAVs](732-some-wavs-that-were-cut-short-passed.md). A whole file whose two sizes were 2^32 - 1 or 2^63 - 1 passed before that fix, and was `bad_media` with it. We forged them.

@@ -1,5 +1,7 @@
 # A little plain filler got JPEGs refused
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 By attacking [the fix for garbled JPEGs](461-garbled-jpegs-passed-for-ones-with-filler.md). We put 1 to 64 bytes before a marker, in six kinds of JPEG. With text or one repeated byte, 24 of 1,920 were refused.

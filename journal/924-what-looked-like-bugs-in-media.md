@@ -1,5 +1,7 @@
 # What looked like bugs in media, and is not
 
+> Bug, [media](areas/media.md).
+
 These were in doubt, and most were compared with other programs. Nothing was changed for them.
 
 | What happens | Why it is right |

@@ -1,5 +1,7 @@
 # A flapping node steps aside
 
+> Decision, [replication](areas/replication.md). Why did a flapping cut make bystanders late? The node kept its leads and was trusted again at once. Now it steps aside for 15 s.
+
 ## The problem
 
 `cut_flapping` cuts one node off six times, for 0.2 to 2.5 s each, with up to 1.5 s between. A steady cut is over for bystanders after three seconds. This one made 2% to 21%

@@ -1,5 +1,7 @@
 # One witness cannot clear a disk
 
+> Decision, [replication](areas/replication.md). May one witness clear a restarted disk? No longer. A write quorum must answer, and a late witness still refuses an old copy.
+
 ## The problem
 
 A witness that was paused or cut off for a node's last seconds could still give a proof of downtime. If those who knew better were silent at the start, it cleared an old copy by

@@ -1,5 +1,7 @@
 # A former sole voter that was asked back led an empty shard
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown in a test. A node founded a shard alone, left it after it had grown, and was asked back. It was cut off after the first entry of the log.

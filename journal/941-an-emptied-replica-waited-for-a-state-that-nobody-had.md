@@ -1,5 +1,7 @@
 # An emptied replica waited for a state that nobody could send
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 [Journal 56](56-damage-costs-one-replica.md) had admitted it, and a test showed it. One voter was dead, one had been emptied after damage, and the third had restarted before its first flush.

@@ -1,5 +1,7 @@
 # A shard that stopped in the middle of a move could not be revived
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and then shown in a test. A stopped voter was being replaced, and the newcomer died during its promotion. The log had four voters of which two were left, so the shard was down.

@@ -1,5 +1,7 @@
 # A stall put off the collection of garbage for fifty times as long
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 A node that had left a shard kept its files, and its sweeper logged nothing for 47 s. Whether this was the cause there is not known. In a test, a stall of 4 s stopped all collection for over a minute.

@@ -1,5 +1,7 @@
 # A segment that was shorter than its name closed its replica again and again
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 In a random test, the last closed segment of a log was cut short while its node was down. The replica caught up, but after the next restart it closed itself every second, with `NoSuchFileException`.

@@ -1,5 +1,7 @@
 # A replica could hang as it closed, and its node then stopped itself
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 One run of `RevivalTest` stopped with "a replica does not close", when a node was stopped about 0.1 s after its start. A random test once stopped with "Ratis does not stop" ([944](944-a-short-segment-closed-its-replica-again-and-again.md)).

@@ -1,5 +1,7 @@
 # A dry run before the first write
 
+> Decision, [invocations](areas/invocations.md). How is a call kept from writing and then meeting a dead shard? A copy of its continuation runs ahead, with pretended writes. Superseded by [1520](1520-an-invocation-commits-all-or-nothing.md).
+
 ## The problem
 
 An invocation that writes a healthy shard and then needs a dead one can only wait or be left half done. [Waiting is bounded](79-waiting-for-a-dead-shard-costs-nothing.md),

@@ -1,5 +1,7 @@
 # The time starts again after an outage
 
+> Decision, [invocations](areas/invocations.md). What does the deadline mean after an outage? It starts again, if the majority was really lost. A flood with faults is still a miss. Superseded by [1521](1521-one-deadline.md).
+
 ## The problem
 
 The first promise gives an invocation 30 s from the moment that its home and the shards that it writes have a majority. Its deadline meant something else. Each outage of its

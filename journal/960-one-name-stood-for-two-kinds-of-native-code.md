@@ -1,5 +1,7 @@
 # One name stood for two kinds of native code
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By reading [entry 358](358-large-frames-nest-deeper-on-one-engine.md). It changed how native code counts its calls, but not the engine's name, under which libraries are kept.

@@ -1,5 +1,7 @@
 # Declarations took the heap before they were paid for
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By measuring. A module with 1 MiB of types took 52 MB of the heap on the JVM engine, and one with 50,000 empty functions 13 MB, where about 200,000 are allowed. It was not shown on a real node.

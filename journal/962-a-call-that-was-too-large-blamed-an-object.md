@@ -1,5 +1,7 @@
 # A call that was too large for its node blamed an object
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 A call that wrote a file of 64 MiB on nodes of 1.5 GiB failed as `timed_out`, because "an object that it reads is unreachable, or the cluster is overloaded". Such files [need larger nodes](../docs/placement.md#memory), but nothing pointed there.

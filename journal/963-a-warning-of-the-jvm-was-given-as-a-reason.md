@@ -1,5 +1,7 @@
 # A warning of the JVM was given as the reason for the slower engine
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 In a node's log. Why a module had no native code began with four lines of the JVM's about restricted methods, and the path of a jar on that node. The same text is kept in the module's record.

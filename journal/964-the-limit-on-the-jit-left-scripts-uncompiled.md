@@ -1,5 +1,7 @@
 # The limit on the JIT left scripts uncompiled
 
+> Bug, [continuations](areas/continuations.md).
+
 ## How it showed
 
 By asking the JVM which compilations it gave up, after [entry 743](743-a-small-function-made-the-jit-take-a-gigabyte.md) had limited each to 128 MiB. On the JVM engine, a script that uses classes, generators and exceptions

@@ -1,5 +1,7 @@
 # A send can outlive its record
 
+> Decision, [invocations](areas/invocations.md). What stops a late repeat once its record has expired? Home denies any stamp as low as one that it has forgotten.
+
 ## The problem
 
 An invocation's record is what makes a repeat of its acceptance harmless. That was never in doubt while records lasted a day. Then

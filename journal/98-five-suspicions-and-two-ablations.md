@@ -1,5 +1,7 @@
 # Five suspicions, and two mechanisms run without
 
+> Decision, [load](areas/load.md). Were the faults that reviews suspected real? Three of five were, and are mended. The heap levels off.
+
 Reviews had left some faults that were suspected only by reading. Each test below was seen to fail without its fix.
 
 | Suspicion | Found | Now |

@@ -1,5 +1,7 @@
 # A swamped leader could keep its leads for good
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading [the rehearsal of hand-overs](511-calls-wait-while-a-lead-moves.md), and then in a test. No campaign has shown it.

@@ -1,5 +1,7 @@
 # A slow disk made a starved follower impatient
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 By reading [the fix for slow followers](821-slow-disks-lost-their-leaders.md), and then in a test. No campaign has shown it.

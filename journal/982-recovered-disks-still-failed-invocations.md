@@ -1,5 +1,7 @@
 # Invocations that had written were failed for disks that had recovered (partly mended)
 
+> Bug, [load](areas/load.md).
+
 ## How it showed
 
 Under a mixed load on seven nodes, two of a shard's disks were slowed and then restored. Two invocations had made one write each, and failed as `timed_out` after 8 s, because "the shard was unavailable".

@@ -1,5 +1,7 @@
 # Vorbis or Opus in an MP4 passed with a tail of zeros
 
+> Bug, [media](areas/media.md).
+
 ## How it showed
 
 The last quarter of such a clip was overwritten with zeros, as by a copy that was interrupted. `transcode` succeeded, without that part of the sound. AAC, ALAC, MP3 and FLAC were refused, and so was WebM.

@@ -1,5 +1,7 @@
 # A disk books its reads, and refuses those that would be late
 
+> Decision, [store](areas/store.md). How do overloaded disks still give results? A call books all of its reads at once, oldest first, or is refused.
+
 ## The problem
 
 [Entry 74](74-reads-wait-in-the-node.md) kept the leaders under slow disks, but nothing was refused, and hundreds of attempts shared each disk

@@ -1,5 +1,7 @@
 # An outage, or what looked like one, could stop collection for ever
 
+> Bug, [invocations](areas/invocations.md).
+
 ## How it showed
 
 By an attack on [journal 765](765-a-long-outage-outlasts-what-an-invocation-read.md). In a test, a healthy shard never forgot a replaced version while another shard stayed down. By reading, the same followed from an absent map, two starved holders,

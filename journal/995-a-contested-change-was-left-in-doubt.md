@@ -1,5 +1,7 @@
 # A contested change of the catalog was left in doubt
 
+> Bug, [clients](areas/clients.md).
+
 ## How it showed
 
 `TriggerLimitsTest` makes 64 triggers at once. On a crowded machine two of its requests got 504, although no node was down.

@@ -1,5 +1,7 @@
 # A sabotage was left to chance
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 `scripts/sabotage.sh` missed `trust-an-old-disk` once, on a host at a load of over 100. The restored pair served nothing in the 8 s between opening their ports and the third node's waking, so nothing was lost.

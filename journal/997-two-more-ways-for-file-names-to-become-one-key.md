@@ -1,5 +1,7 @@
 # Two more ways for file names in forms to become one key
 
+> Bug, [testing](areas/testing.md).
+
 ## How it showed
 
 With a key of `${filename}`, the files `=?utf-8?Q?m=FCller.jpg?=` and `=?utf-8?Q?m=F6ller.jpg?=` got one key, with U+FFFD in it. A file whose `filename*` came before its plain fallback,
