@@ -1,5 +1,7 @@
 # One measure of heat, and one way to coalesce requests
 
+> Decision, [load](areas/load.md). How many counters of heat, and ways to coalesce requests, are needed? One of each.
+
 ## Heat
 
 Three classes counted how much an object was wanted: a gateway's reads, a holder's look-ups, and a cache's readings. Their thresholds were 3, 20,
@@ -41,4 +43,4 @@ We had expected to delete at least one. Runs of one build on one machine differ 
 and `outputs` was a little faster without it. Deduplication matters more than its row shows, since that lab has twice the uplink for each core that the reference lab has.
 
 The uses that are kept are all one class now, `RequestCoalescer`. With the batching of writes and the deduplication, that is 263 lines where there were 387,
-with the same 5 constants. `TrustedLookUps` had already gone with [the catalog](../docs/catalog.md).
+with the same 5 constants. `TrustedLookUps` had already gone with [the catalog](../docs/architecture.md#the-catalog).

@@ -1,5 +1,7 @@
 # A revived replica confirmed a stale read
 
+> Bug, [replication](areas/replication.md).
+
 ## How it showed
 
 It was found by reading, and shown in a test. A replica had missed three elections when its group was revived from it, and it then saved a write. One of the two that had been given up led the old group again.
@@ -20,7 +22,7 @@ A request for a term says where the asker's log ends, and is refused if that is 
 
 ## Cost
 
-A field in `BarrierRequest`. Two old replicas that reach only each other still serve the old data, as [the operator is told](../docs/operations.md#when-two-of-three-disks-are-lost).
+A field in `BarrierRequest`. Two old replicas that reach only each other still serve the old data, as [the operator is told](../docs/recovery.md#when-two-of-three-disks-are-lost).
 
 ## What was tried against it
 

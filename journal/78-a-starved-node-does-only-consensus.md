@@ -1,5 +1,7 @@
 # A starved node does only consensus
 
+> Decision, [load](areas/load.md). What should a node do with a tenth of a core? Consensus, and nothing else. Below 0.08 of a core, outcomes are still late.
+
 ## The problem
 
 `./driftwood chaos --faults starve --traffic hot_key --storage 12 --racks 4 --compute 0 --rate 40` gives two or three holders of one shard 4% to 15% of a core
@@ -10,7 +12,7 @@ while the two or three groups that needed it timed out.
 ## The choice
 
 A node is *starved* if it is swamped while its process gets under 0.4 of a core. A busy node never meets that test, so the steps below, which would be far too
-harsh for one, do not touch it. [The reference](../docs/load.md#a-node-that-falls-behind-its-peers) lists them. They serve one purpose: the little CPU that is left goes to the commits
+harsh for one, do not touch it. [The reference](../docs/load.md#the-table-of-peers) lists them. They serve one purpose: the little CPU that is left goes to the commits
 that end invocations which were already accepted.
 
 | Step | What had been seen |
