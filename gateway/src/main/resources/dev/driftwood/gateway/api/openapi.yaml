@@ -190,6 +190,79 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Invocation", properties: {state: {const: refused}}}
 
+  /v1/functions/{name}/workflows:
+    parameters:
+      - {$ref: "#/components/parameters/FunctionName"}
+    post:
+      operationId: start_workflow
+      summary: Start a function as a workflow, which may checkpoint, call and sleep
+      parameters:
+        - {name: Idempotency-Key, in: header, description: The workflow's id. The same key with the same request joins it, schema: {type: string, pattern: "^[ -~]{1,256}$"}}
+        - {name: Driftwood-Notify, in: header, description: A URL to which its end is posted, schema: {type: string}}
+        - {name: Prefer, in: header, description: "With `foreground`, its steps do not give way to other calls", schema: {type: string}}
+      requestBody:
+        description: The function's arguments, at most 64 KiB. No body means `{}`.
+        content:
+          application/json: {schema: {}}
+      responses:
+        "202": {$ref: "#/components/responses/Workflow"}
+        default:
+          description: As for an invocation. After 504, resend with the reply's id as the key
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Invocation", properties: {state: {enum: [refused, unknown]}}}
+
+  /v1/workflows:
+    parameters:
+      - {$ref: "#/components/parameters/Since"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/From"}
+      - {$ref: "#/components/parameters/Wait"}
+    get:
+      operationId: list_workflows
+      summary: The caller's workflows, or for the owner everybody's, the newest first
+      parameters:
+        - {name: state, in: query, schema: {enum: [running, succeeded, failed, cancelled]}}
+        - {name: function, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: A page of those in the shards that answered
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Page"
+                required: [workflows]
+                properties:
+                  workflows: {type: array, items: {$ref: "#/components/schemas/Workflow"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/workflows/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: find_workflow
+      summary: A workflow's record, whatever its state
+      responses:
+        "200": {$ref: "#/components/responses/Workflow"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancel_workflow
+      summary: Cancel a workflow, and wait up to 5 s for its end
+      responses:
+        "200": {$ref: "#/components/responses/Workflow", description: It has ended}
+        "202": {$ref: "#/components/responses/Workflow", description: Its last steps are still to end}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/workflows/{id}/retry:
+    post:
+      operationId: retry_workflow
+      summary: Resume a failed workflow from its last checkpoint
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "202": {$ref: "#/components/responses/Workflow"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/functions/{name}/urls:
     parameters:
       - {$ref: "#/components/parameters/FunctionName"}
@@ -1279,6 +1352,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Job"}
+    Workflow:
+      description: The workflow's record
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Workflow"}
     ChangedNotices:
       description: It has dealt with one page. If any change is unconfirmed or a shard was unreachable, ask again later
       content:
@@ -1409,6 +1487,28 @@ components:
         attempts: {type: integer}
         error: {type: string}
         next_attempt: {type: [string, "null"], description: Null once it has been given up}
+    Workflow:
+      type: object
+      additionalProperties: false
+      required: [id, function, function_version, state, steps, children, children_ended, cancelling, wakes, result, error, log, cpu_micros, arguments, started, ended, access_key]
+      properties:
+        id: {type: string}
+        function: {type: string}
+        function_version: {type: integer}
+        state: {enum: [running, succeeded, failed, cancelled]}
+        steps: {type: integer, description: How many of its own steps have been committed}
+        children: {type: integer, description: "How many it has called, with their own"}
+        children_ended: {type: integer}
+        cancelling: {type: boolean}
+        wakes: {type: [string, "null"], description: When its next step is due}
+        result: {type: [string, "null"], description: What it printed in all of its steps}
+        error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Problem"}]}
+        log: {type: string, description: The standard error of its last step}
+        cpu_micros: {type: integer, description: Of all its steps and its children's}
+        arguments: {}
+        started: {type: string, format: date-time}
+        ended: {type: [string, "null"]}
+        access_key: {type: [string, "null"]}
     TriggerRequest:
       type: object
       additionalProperties: false
@@ -1422,6 +1522,7 @@ components:
         arguments: {type: object, description: "In its strings, {object}, {key}, {version} and {event} are filled in"}
         rate: {type: [number, "null"], minimum: 0.01, description: The most invocations to begin in a second}
         notify: {type: [string, "null"], description: A URL to which the record of each invocation is posted}
+        workflow: {type: boolean, description: Each event starts a workflow}
         as_written: {type: boolean, description: "Accepts what looks mistyped, such as one output for all objects"}
     Job:
       type: object
@@ -1429,6 +1530,7 @@ components:
       required: [name, prefix, suffixes, function, arguments, rate, notify, access_key, modified, stalled, state, succeeded, failed, running, total, unreachable_shards]
       properties:
         notify: {type: [string, "null"]}
+        workflow: {type: boolean}
         name: {type: string}
         prefix: {type: string}
         suffixes: {type: array, items: {type: string}}
@@ -1450,6 +1552,7 @@ components:
       required: [name, prefix, function, arguments, access_key, modified, stalled, backlog, suffixes, "on", existing, rate, notify]
       properties:
         notify: {type: [string, "null"]}
+        workflow: {type: boolean}
         suffixes: {type: array, items: {type: string}}
         "on": {type: array, items: {enum: [write, delete]}}
         existing: {type: boolean}

@@ -1,0 +1,334 @@
+package dev.driftwood.lab.http;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Folders;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.stream.IntStream;
+import dev.driftwood.tooling.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import dev.driftwood.lab.cluster.LocalCluster;
+import java.util.Map;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Queue;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import dev.driftwood.lab.client.Retrying;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.driftwood.client.Response;
+import java.net.http.HttpRequest.BodyPublishers;
+
+/** Replies are held to the OpenAPI file. */
+class WorkflowsTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Queue<JsonNode> NOTICES = new ConcurrentLinkedQueue<>();
+
+    private static final String SCRIPT = """
+            const { kind, log, name, depth, count } = driftwood.args;
+            const note = (line) => driftwood.appendBlind(log, `${line}\\n`);
+            const codeOf = (work) => { try { work(); } catch (error) { return error.code; } };
+            const kinds = {
+              pipeline() {
+                note("begun");
+                console.log(JSON.stringify({ toJSON: () => (driftwood.checkpoint(), "from a library") }));
+                driftwood.call("append", { key: log, line: "called" });
+                const all = Array.from({ length: count }, (_, n) => ({ kind: "leaf", log, name: `${n}` }));
+                console.log(driftwood.callAll("", all).join("").replaceAll("\\n", " "));
+                const before = Date.now();
+                driftwood.sleep(300);
+                note("ended");
+                console.log(Date.now() - before >= 300, codeOf(() => driftwood.call("absent")), codeOf(() => driftwood.call("append")));
+              },
+              leaf() {
+                note(`${name}a`);
+                driftwood.checkpoint();
+                note(`${name}b`);
+                console.log(name);
+              },
+              nap() {
+                note(`${name} sleeps`);
+                note(`${name} ${codeOf(() => (depth ? driftwood.call("", { kind, log, name: "child" }) : driftwood.sleep(1e9)))}`);
+              },
+              gate() {
+                note(`${name} waits`);
+                while (!driftwood.stat(`${log}.open`)) driftwood.sleep(200);
+                note(`${name} passes`);
+              },
+              needy() {
+                note("begun");
+                console.log(driftwood.callAll("", [log, `${log}.input`].map((key) => ({ kind: "reader", log, name: key }))).join(""));
+              },
+              reader() {
+                note(driftwood.stat(name) ? "read" : driftwood.fail("not_yet", "no input"));
+              },
+              trespass() {
+                console.log(codeOf(() => driftwood.call("append", { key: "other/log", line: "x" })), codeOf(() => driftwood.call("sample")));
+              },
+              deep: () => driftwood.call("", { kind }),
+              old: () => (note("kept"), driftwood.sleep(31 * 86400e3)),
+              wide: () => driftwood.callAll("", Array(1001).fill({})),
+              loud: () => (depth ? console.log("x".repeat(100000)) : driftwood.callAll("", Array(3).fill({ kind, depth: 1 }))),
+              heavy: () => ((globalThis.held = new Uint8Array(33 << 20).fill(7)), driftwood.checkpoint()),
+            };
+            kinds[kind]();
+            """;
+
+    /** Its steps together pass the limit on bytes written, and one file stays open through all of them. */
+    private static final String PROGRAM = """
+            #include <driftwood.h>
+            static unsigned descend(FILE *file, unsigned depth) {
+              if (depth == 0) return 0;
+              static char block[600];
+              volatile unsigned mine = depth * depth;
+              dw_put("box/c/block", block, sizeof block, NULL);
+              fprintf(file, "%u\\n", depth);
+              dw_checkpoint();
+              return descend(file, depth - 1) + mine;
+            }
+            int main(void) {
+              FILE *file = fopen("/box/c/log", "a");
+              printf("%u ", descend(file, 4));
+              const char *each[] = {"{\\"kind\\":\\"leaf\\",\\"log\\":\\"box/c/leaf\\",\\"name\\":\\"x\\"}", "{\\"kind\\":\\"none\\"}"};
+              dw_result *ended = dw_try_call_all("script", each, 2);
+              printf("%s %s%s", ended[1].code, ended[0].text, dw_call("script", each[0]));
+            }
+            """;
+
+    private static HttpServer receiver;
+    private static LocalCluster cluster;
+    private static NodeClient owner;
+    private static OpenApi api;
+    private static byte[] script;
+
+    @BeforeAll
+    static void start() throws IOException {
+        receiver = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            try (exchange) {
+                NOTICES.add(Json.parse(new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+                exchange.sendResponseHeaders(204, -1);
+            }
+        });
+        receiver.start();
+        cluster = LAB.create(ClusterSpec.of(3, 0).withSetting("notify.hosts", "127.0.0.1:" + receiver.getAddress().getPort()))
+                .precompileScriptRuntime()
+                .start()
+                .deployShippedFunctions("append");
+        owner = cluster.node("s0").client().withTimeout(PATIENCE);
+        api = new OpenApi(owner);
+        List.of("box", "other").forEach(bucket -> Retrying.untilOk(PATIENCE, () -> owner.createBucket(bucket)));
+        script = build("js", "script.js", SCRIPT);
+        deploy("script", script);
+    }
+
+    @AfterAll
+    static void stop() {
+        receiver.stop(0);
+    }
+
+    @Test
+    void aScriptCheckpointsCallsAndSleepsAndAResendJoinsIt() {
+        Map<String, Object> arguments = new TreeMap<>(Map.of("kind", "pipeline", "log", "box/pipeline", "count", 3));
+        start(owner, "pipeline", "script", arguments);
+        JsonNode ended = awaitEnd(owner, "pipeline");
+
+        assertThat(ended.path("result").asText()).isEqualTo("\"from a library\"\n0 1 2 \ntrue no_such_function bad_arguments\n");
+        assertThat(Stream.of("steps", "children", "children_ended").map(field -> ended.path(field).asInt())).containsExactly(7, 6, 6);
+        assertThat(start(owner, "pipeline", "script", arguments)).isEqualTo(ended);
+        assertThat(lines("box/pipeline")).containsExactlyInAnyOrderElementsOf(linesOfAPipeline(3));
+        api.check("start_workflow", 409, send(owner, "POST", "/v1/functions/script/workflows", "{}", "Idempotency-Key", "pipeline"));
+        api.check("start_workflow", 404, send(owner, "POST", "/v1/functions/absent/workflows", "{}"));
+        api.check("retry_workflow", 409, send(owner, "POST", "/v1/workflows/pipeline/retry", ""));
+        api.check("list_workflows", 400, send(owner, "GET", "/v1/workflows?state=asleep", ""));
+    }
+
+    @Test
+    void aProgramGoesOnFromDeepInItsStackUnderFreshLimits() {
+        deploy("program?written_bytes=1024", build("cc", "program.c", PROGRAM));
+        start(owner, "program", "program", Map.of());
+
+        assertThat(awaitEnd(owner, "program").path("result").asText()).isEqualTo("30 exception x\nx\n");
+        assertThat(lines("box/c/log")).containsExactly("4", "3", "2", "1");
+    }
+
+    @Test
+    void aPlainInvocationThatCheckpointsIsToldHowToStartAWorkflow() {
+        JsonNode reply = send(owner, "POST", "/v1/functions/script/invocations", "{\"kind\":\"deep\"}", "Idempotency-Key", "plain").json();
+
+        assertThat(reply.at("/error/message").asText()).contains("POST /v1/functions/NAME/workflows");
+    }
+
+    @Test
+    void aCancelWakesEachMemberForOneLastStepTheChildrenFirst() {
+        start(owner, "nap", "script", Map.of("kind", "nap", "log", "box/nap", "name", "root", "depth", 1));
+        await().atMost(PATIENCE).until(() -> lines("box/nap").size() == 2);
+        Response cancelled = send(owner, "DELETE", "/v1/workflows/nap", "");
+
+        api.check("cancel_workflow", cancelled.status(), cancelled);
+        assertThat(awaitEnd(owner, "nap").path("state").asText()).isEqualTo("cancelled");
+        assertThat(lines("box/nap")).containsExactly("root sleeps", "child sleeps", "child cancelled", "root cancelled");
+    }
+
+    @Test
+    void aRetryRunsOnlyWhatHadFailed() {
+        start(owner, "needy", "script", Map.of("kind", "needy", "log", "box/needy"));
+        assertThat(awaitEnd(owner, "needy").at("/error/code").asText()).isEqualTo("not_yet");
+
+        Retrying.untilOk(PATIENCE, () -> owner.put("box/needy.input", "x"));
+        var _ = send(owner, "POST", "/v1/workflows/needy/retry", "");
+
+        assertThat(awaitEnd(owner, "needy").path("state").asText()).isEqualTo("succeeded");
+        assertThat(lines("box/needy")).containsExactly("begun", "read", "read");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"deep,8 deep", "old,30 days", "wide,1000 children", "loud,262144 bytes", "heavy,33554432"})
+    void pastALimitItFailsAndKeepsWhatItHadCommitted(String kind, String limit) {
+        start(owner, kind, "script", Map.of("kind", kind, "log", "box/" + kind));
+        JsonNode error = awaitEnd(owner, kind).path("error");
+
+        assertThat(error.path("code").asText()).isEqualTo("workflow_limit");
+        assertThat(error.path("message").asText()).contains(limit);
+        assertThat(lines("box/" + kind)).hasSize(kind.equals("old") ? 1 : 0);
+    }
+
+    @Test
+    void aKeySeesOnlyItsOwnWorkflowsWhoseChildrenHaveNoMoreRightsAndWhichStopWithIt() {
+        JsonNode key = send(owner, "POST", "/v1/keys", """
+                {"read": ["box"], "write": ["box"], "invoke": ["script", "append"]}""").json();
+        var tenant = new NodeClient(owner.url(), key.path("token").asText());
+        String accessKey = key.path("access_key").asText();
+        start(owner, "owners", "script", Map.of("kind", "none"));
+        start(tenant, "trespass", "script", Map.of("kind", "trespass"));
+
+        assertThat(awaitEnd(tenant, "trespass").path("result").asText()).isEqualTo("rejected access_denied\n");
+        api.check("find_workflow", 404, send(tenant, "GET", "/v1/workflows/owners", ""));
+
+        start(tenant, "gate", "script", Map.of("kind", "gate", "log", "box/revoked"));
+        assertThat(listed(tenant, "")).containsExactly("gate", "trespass");
+        assertThat(listed(tenant, "?state=succeeded&function=script")).containsExactly("trespass");
+        var _ = send(owner, "DELETE", "/v1/keys/" + accessKey, "");
+        assertThat(awaitEnd(owner, accessKey + "/gate").at("/error/code").asText()).isEqualTo("key_revoked");
+    }
+
+    @Test
+    void aJobIsDoneAndItsNoticesAreSentOnlyWhenItsWorkflowsHaveEnded() {
+        List<String> names = List.of("in/a", "in/b");
+        names.forEach(name -> Retrying.untilOk(PATIENCE, () -> owner.put("box/" + name, "x")));
+        String job = Json.compact(Map.of(
+                "prefix", "box/in/",
+                "function", "script",
+                "workflow", true,
+                "notify", "http://127.0.0.1:" + receiver.getAddress().getPort(),
+                "arguments", Map.of("kind", "gate", "log", "box/job", "name", "{key}")));
+        send(owner, "PUT", "/v1/jobs/gates", job).orThrow();
+        await().atMost(PATIENCE).until(() -> lines("box/job").size() == 2);
+
+        assertThat(send(owner, "GET", "/v1/jobs/gates", "").json().path("state").asText()).isEqualTo("running");
+        assertThat(NOTICES).isEmpty();
+
+        Retrying.untilOk(PATIENCE, () -> owner.put("box/job.open", "x"));
+        await().atMost(PATIENCE).until(() -> send(owner, "GET", "/v1/jobs/gates", "").json().path("succeeded").asInt() == 2);
+        await().atMost(PATIENCE).until(() -> NOTICES.stream().map(notice -> notice.path("id")).distinct().count() == 2);
+        assertThat(NOTICES).allMatch(notice -> awaitEnd(owner, notice.path("id").asText()).path("state").equals(notice.path("state")));
+        assertThat(lines("box/job")).containsExactlyInAnyOrder("in/a waits", "in/b waits", "in/a passes", "in/b passes");
+    }
+
+    @Test
+    void everyStepWritesOnceThroughKillsAndAStateOutlivesItsFunctionsNameItsNodesAndItsEngine() {
+        deploy("doomed", script);
+        start(owner, "survivor", "doomed", Map.of("kind", "gate", "log", "box/survivor", "name", "it"));
+        await().atMost(PATIENCE).until(() -> !lines("box/survivor").isEmpty());
+        var _ = send(owner, "DELETE", "/v1/functions/doomed", "");
+        List<String> ids = IntStream.range(0, 6).mapToObj(number -> "storm-" + number).toList();
+        ids.forEach(id -> start(owner, id, "script", Map.of("kind", "pipeline", "log", "box/" + id, "count", 8)));
+
+        cluster.killAll();
+        cluster.nodes().forEach(node -> node.setSetting("engine", "jvm"));
+        cluster.start();
+        Retrying.untilOk(PATIENCE, () -> owner.put("box/survivor.open", "x"));
+        cluster.node("s1").kill();
+        cluster.node("s1").start().awaitReady();
+
+        assertThat(awaitEnd(owner, "survivor").path("state").asText()).isEqualTo("succeeded");
+        assertThat(lines("box/survivor")).containsExactly("it waits", "it passes");
+        for (String id : ids) {
+            assertThat(awaitEnd(owner, id).path("state").asText()).isEqualTo("succeeded");
+            assertThat(lines("box/" + id)).containsExactlyInAnyOrderElementsOf(linesOfAPipeline(8));
+        }
+    }
+
+    private static List<String> linesOfAPipeline(int leaves) {
+        return Stream.concat(
+                        Stream.of("begun", "called", "ended"),
+                        IntStream.range(0, leaves).boxed().flatMap(leaf -> Stream.of(leaf + "a", leaf + "b")))
+                .toList();
+    }
+
+    private static JsonNode start(NodeClient caller, String id, String function, Map<String, Object> arguments) {
+        Response reply = send(caller, "POST", "/v1/functions/" + function + "/workflows", Json.compact(arguments), "Idempotency-Key", id);
+        return api.check("start_workflow", 202, reply).json();
+    }
+
+    private static JsonNode awaitEnd(NodeClient caller, String id) {
+        return await().atMost(PATIENCE)
+                .until(
+                        () -> api.check("find_workflow", 200, send(caller, "GET", "/v1/workflows/" + id, "")).json(),
+                        record -> !record.path("state").asText().equals("running"));
+    }
+
+    private static List<String> listed(NodeClient caller, String query) {
+        return await().atMost(PATIENCE)
+                .until(
+                        () -> api.check("list_workflows", 200, send(caller, "GET", "/v1/workflows" + query, "")).json(),
+                        page -> page.path("unreachable_shards").asInt() == 0)
+                .findValuesAsText("id");
+    }
+
+    private static List<String> lines(String object) {
+        Response reply = send(owner, "GET", "/" + object, "");
+        return reply.status() == 404 ? List.of() : reply.orThrow().text().lines().toList();
+    }
+
+    /** Sends it again for as long as the cluster is busy. */
+    private static Response send(NodeClient caller, String method, String target, String body, String... headers) {
+        return await().atMost(PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .ignoreException(NoReplyException.class)
+                .until(
+                        () -> caller.send(method, target, BodyPublishers.ofString(body), headers),
+                        reply -> !List.of(202, 429, 503, 504).contains(reply.status()) || (reply.status() == 202 && !target.endsWith("invocations")));
+    }
+
+    private static void deploy(String target, byte[] module) {
+        Retrying.untilOk(PATIENCE, () -> owner.send("PUT", "/v1/functions/" + target, BodyPublishers.ofByteArray(module)));
+    }
+
+    private static byte[] build(String compiler, String file, String source) {
+        Path folder = cluster.dir();
+        Folders.replace(folder.resolve(file), source);
+        String command = Checkout.root().resolve("functions/sdk/" + compiler).toString();
+        ExternalCommand.of("env", "-C", folder.toString(), command, file, "-o", "built.wasm").run();
+        return Folders.readBytes(folder.resolve("built.wasm"));
+    }
+}
