@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 record DeletionCheck(String object, long version) {
     private static final DeletionCheck NONE = new DeletionCheck("", 0);
 
-    /** A run that found the object missing may still delete what was made from it. */
+    /** A run that found the object missing may still delete what was made from it. So may a workflow, for which the object's next event waits. */
     static DeletionCheck of(Attempt attempt, List<KeyCommit> commits) {
         Origin origin = attempt.origin();
         if (origin.getObject().isEmpty() || origin.getIsDelete()) {
@@ -28,10 +28,11 @@ record DeletionCheck(String object, long version) {
         List<Content> writes =
                 commits.stream().flatMap(commit -> commit.content().stream()).toList();
         boolean cleansUp = writes.stream().allMatch(write -> write.getStart() == Content.Start.DELETED)
-                && attempt.overlay()
-                        .lastFound(origin.getObject())
-                        .filter(EffectAnswer.Missing.class::isInstance)
-                        .isPresent();
+                && (attempt.request().hasStep()
+                        || attempt.overlay()
+                                .lastFound(origin.getObject())
+                                .filter(EffectAnswer.Missing.class::isInstance)
+                                .isPresent());
         return writes.isEmpty() || cleansUp ? NONE : new DeletionCheck(origin.getObject(), origin.getVersion());
     }
 

@@ -26,7 +26,7 @@ public final class WorkflowMachine implements ReplicatedMachine {
     public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
         WorkflowCommand command = LedgerTable.parse(WorkflowCommand.parser(), encoded);
         if (command.hasDropStrays()) {
-            new WorkflowTable.Editor(table).dropStrays(context.range());
+            new WorkflowTable.Editor(table.of(ID)).dropStrays(context.range());
             return ByteString.EMPTY;
         }
         return new WorkflowLedger(table, command.getTarget().getWorkflow())

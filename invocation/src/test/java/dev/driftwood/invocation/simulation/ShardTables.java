@@ -2,6 +2,7 @@ package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.home.HomeMachine;
+import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MachineId;
@@ -132,6 +133,10 @@ final class ShardTables {
         return homeMachine.query(query, shard(id).homes, shard(id).context);
     }
 
+    <T> T read(ShardId id, MachineId machine, BiFunction<MemoryTable, ApplyContext, T> reader) {
+        return reader.apply(shard(id).homes.of(machine), shard(id).context);
+    }
+
     ShardView view(ShardId id) {
         Shard shard = shard(id);
         return new ShardView(shard.objects(), shard.context.range(), RecoveryEpoch.of(0));
@@ -156,6 +161,7 @@ final class ShardTables {
             half.advance(network.rangeOf(id));
             homeMachine.narrow(half.homes, half.context);
             objectMachine.narrow(half.objects(), half.context);
+            new WorkflowMachine().narrow(half.homes.of(WorkflowMachine.ID), half.context);
         }
         StoreSabotage.afterSplit(
                 sabotage, shard(child).objects(), view(child), command -> applyToObjects(child, command));
@@ -227,7 +233,7 @@ final class ShardTables {
 
         @Override
         public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) {
-            return reader.apply(table, context());
+            return reader.apply(machine.equals(HomeMachine.ID) ? table : table.of(machine), context());
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.driftwood.base.Budget;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.SimulatedGateway;
 import dev.driftwood.invocation.attempt.Attempt;
@@ -45,6 +46,7 @@ import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.workflow.WorkflowFeature;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
@@ -142,7 +144,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 new AttemptCommitter(coordinator, effects),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
-                Feature.NONE);
+                new WorkflowFeature(Feature.NONE, store, world.wallClock()));
         Instant bootedAt = world.bootedAt;
         surroundings = new InvocationRecovery.Surroundings(
                 homes,
@@ -280,7 +282,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         return world.workload != Workload.ACCEPTED_FIRST && !world.random.nextBoolean();
     }
 
-    private Optional<Entry> submit(Request request, long sentAt) throws HomeUnreachable {
+    Optional<Entry> submit(Request request, long sentAt) throws HomeUnreachable {
         world.gatewaysBySeed.put(request.getSeed(), new SimulatedSends(world, life, gateway.sends()));
         Duration wait = world instanceof Storm ? WAITS.get(world.random.nextInt(WAITS.size())) : WAITS.getLast();
         Optional<Entry> reply = gateway.submit(request, sentAt, wait, world.countsEarlyRuns, obstacle -> {
@@ -450,9 +452,23 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     private void begin(Attempt attempt) {
-        if (!world.isPoison(attempt.request())) {
+        if (attempt.request().hasStep()) {
+            world.time.spawn(life, () -> {
+                try {
+                    run(attempt, afresh(attempt));
+                } catch (StoreException _) {
+                    // It could not read its state, and its home will notice the silence.
+                }
+            });
+        } else if (!world.isPoison(attempt.request())) {
             run(attempt, firstStepOf(attempt.request()));
         }
+    }
+
+    private Step afresh(Attempt attempt) {
+        return attempt.request().hasStep()
+                ? handler.start(attempt, new ScriptedWorkflow.Program(world.random), RunSupervisor.UNBOUNDED)
+                : handler.turn(attempt, () -> firstStepOf(attempt.request()));
     }
 
     private Step firstStepOf(Request request) {
@@ -466,8 +482,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         attempt.cancelledWhen(() -> cancelled.contains(attempt));
         reportIfDue(attempt);
         world.time.spawn(life, () -> {
-            handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
-                    .ifPresent(this::announce);
+            handler.run(attempt, step, () -> afresh(attempt)).ifPresent(this::announce);
             attempts.remove(attempt);
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
                 excused.add(attempt.number());
@@ -488,7 +503,8 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         if (receiver.life.killed || world.network.loses()) {
             return false;
         }
-        var step = new Step.Yielded(((ScriptedFunction) rest).effect(), rest);
+        var step = new Step.Yielded(
+                rest instanceof ScriptedWorkflow member ? member.effect() : ((ScriptedFunction) rest).effect(), rest);
         receiver.run(Attempt.unpack(attempt.pack(), rest.encodedBytes(), here()), step);
         if (receiver.isAwake() && !world.network.loses()) {
             return true;

@@ -13,6 +13,7 @@ import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.wire.KeyRows;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -111,6 +112,10 @@ abstract class Simulation {
                 .build();
         record.sent(request);
         return request;
+    }
+
+    final InstantSource wallClock() {
+        return () -> Instant.EPOCH.plusNanos(time.nanos());
     }
 
     final SimulatedNode anyNode() {

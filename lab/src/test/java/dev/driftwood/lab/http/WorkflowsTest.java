@@ -1,40 +1,40 @@
 package dev.driftwood.lab.http;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import dev.driftwood.tooling.Checkout;
-import dev.driftwood.lab.cluster.ClusterFixture;
-import dev.driftwood.lab.cluster.ClusterSpec;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.tooling.Folders;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
-import dev.driftwood.tooling.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import dev.driftwood.lab.cluster.LocalCluster;
-import java.util.Map;
-import dev.driftwood.client.NoReplyException;
-import dev.driftwood.client.NodeClient;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Queue;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import dev.driftwood.lab.client.Retrying;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replies are held to the OpenAPI file. */
 class WorkflowsTest {
@@ -130,7 +130,10 @@ class WorkflowsTest {
             }
         });
         receiver.start();
-        cluster = LAB.create(ClusterSpec.of(3, 0).withSetting("notify.hosts", "127.0.0.1:" + receiver.getAddress().getPort()))
+        cluster = LAB.create(ClusterSpec.of(3, 0)
+                        .withSetting(
+                                "notify.hosts",
+                                "127.0.0.1:" + receiver.getAddress().getPort()))
                 .precompileScriptRuntime()
                 .start()
                 .deployShippedFunctions("append");
@@ -152,11 +155,17 @@ class WorkflowsTest {
         start(owner, "pipeline", "script", arguments);
         JsonNode ended = awaitEnd(owner, "pipeline");
 
-        assertThat(ended.path("result").asText()).isEqualTo("\"from a library\"\n0 1 2 \ntrue no_such_function bad_arguments\n");
-        assertThat(Stream.of("steps", "children", "children_ended").map(field -> ended.path(field).asInt())).containsExactly(7, 6, 6);
+        assertThat(ended.path("result").asText())
+                .isEqualTo("\"from a library\"\n0 1 2 \ntrue no_such_function bad_arguments\n");
+        assertThat(Stream.of("steps", "children", "children_ended")
+                        .map(field -> ended.path(field).asInt()))
+                .containsExactly(7, 6, 6);
         assertThat(start(owner, "pipeline", "script", arguments)).isEqualTo(ended);
         assertThat(lines("box/pipeline")).containsExactlyInAnyOrderElementsOf(linesOfAPipeline(3));
-        api.check("start_workflow", 409, send(owner, "POST", "/v1/functions/script/workflows", "{}", "Idempotency-Key", "pipeline"));
+        api.check(
+                "start_workflow",
+                409,
+                send(owner, "POST", "/v1/functions/script/workflows", "{}", "Idempotency-Key", "pipeline"));
         api.check("start_workflow", 404, send(owner, "POST", "/v1/functions/absent/workflows", "{}"));
         api.check("retry_workflow", 409, send(owner, "POST", "/v1/workflows/pipeline/retry", ""));
         api.check("list_workflows", 400, send(owner, "GET", "/v1/workflows?state=asleep", ""));
@@ -173,7 +182,14 @@ class WorkflowsTest {
 
     @Test
     void aPlainInvocationThatCheckpointsIsToldHowToStartAWorkflow() {
-        JsonNode reply = send(owner, "POST", "/v1/functions/script/invocations", "{\"kind\":\"deep\"}", "Idempotency-Key", "plain").json();
+        JsonNode reply = send(
+                        owner,
+                        "POST",
+                        "/v1/functions/script/invocations",
+                        "{\"kind\":\"deep\"}",
+                        "Idempotency-Key",
+                        "plain")
+                .json();
 
         assertThat(reply.at("/error/message").asText()).contains("POST /v1/functions/NAME/workflows");
     }
@@ -186,7 +202,8 @@ class WorkflowsTest {
 
         api.check("cancel_workflow", cancelled.status(), cancelled);
         assertThat(awaitEnd(owner, "nap").path("state").asText()).isEqualTo("cancelled");
-        assertThat(lines("box/nap")).containsExactly("root sleeps", "child sleeps", "child cancelled", "root cancelled");
+        assertThat(lines("box/nap"))
+                .containsExactly("root sleeps", "child sleeps", "child cancelled", "root cancelled");
     }
 
     @Test
@@ -228,7 +245,8 @@ class WorkflowsTest {
         assertThat(listed(tenant, "")).containsExactly("gate", "trespass");
         assertThat(listed(tenant, "?state=succeeded&function=script")).containsExactly("trespass");
         var _ = send(owner, "DELETE", "/v1/keys/" + accessKey, "");
-        assertThat(awaitEnd(owner, accessKey + "/gate").at("/error/code").asText()).isEqualTo("key_revoked");
+        assertThat(awaitEnd(owner, accessKey + "/gate").at("/error/code").asText())
+                .isEqualTo("key_revoked");
     }
 
     @Test
@@ -236,22 +254,42 @@ class WorkflowsTest {
         List<String> names = List.of("in/a", "in/b");
         names.forEach(name -> Retrying.untilOk(PATIENCE, () -> owner.put("box/" + name, "x")));
         String job = Json.compact(Map.of(
-                "prefix", "box/in/",
-                "function", "script",
-                "workflow", true,
-                "notify", "http://127.0.0.1:" + receiver.getAddress().getPort(),
-                "arguments", Map.of("kind", "gate", "log", "box/job", "name", "{key}")));
+                "prefix",
+                "box/in/",
+                "function",
+                "script",
+                "workflow",
+                true,
+                "notify",
+                "http://127.0.0.1:" + receiver.getAddress().getPort(),
+                "arguments",
+                Map.of("kind", "gate", "log", "box/job", "name", "{key}")));
         send(owner, "PUT", "/v1/jobs/gates", job).orThrow();
         await().atMost(PATIENCE).until(() -> lines("box/job").size() == 2);
 
-        assertThat(send(owner, "GET", "/v1/jobs/gates", "").json().path("state").asText()).isEqualTo("running");
+        assertThat(send(owner, "GET", "/v1/jobs/gates", "").json().path("state").asText())
+                .isEqualTo("running");
         assertThat(NOTICES).isEmpty();
 
         Retrying.untilOk(PATIENCE, () -> owner.put("box/job.open", "x"));
-        await().atMost(PATIENCE).until(() -> send(owner, "GET", "/v1/jobs/gates", "").json().path("succeeded").asInt() == 2);
-        await().atMost(PATIENCE).until(() -> NOTICES.stream().map(notice -> notice.path("id")).distinct().count() == 2);
-        assertThat(NOTICES).allMatch(notice -> awaitEnd(owner, notice.path("id").asText()).path("state").equals(notice.path("state")));
-        assertThat(lines("box/job")).containsExactlyInAnyOrder("in/a waits", "in/b waits", "in/a passes", "in/b passes");
+        await().atMost(PATIENCE)
+                .until(() -> send(owner, "GET", "/v1/jobs/gates", "")
+                                .json()
+                                .path("succeeded")
+                                .asInt()
+                        == 2);
+        await().atMost(PATIENCE)
+                .until(() -> NOTICES.stream()
+                                .map(notice -> notice.path("id"))
+                                .distinct()
+                                .count()
+                        == 2);
+        assertThat(NOTICES)
+                .allMatch(notice -> awaitEnd(owner, notice.path("id").asText())
+                        .path("state")
+                        .equals(notice.path("state")));
+        assertThat(lines("box/job"))
+                .containsExactlyInAnyOrder("in/a waits", "in/b waits", "in/a passes", "in/b passes");
     }
 
     @Test
@@ -260,7 +298,8 @@ class WorkflowsTest {
         start(owner, "survivor", "doomed", Map.of("kind", "gate", "log", "box/survivor", "name", "it"));
         await().atMost(PATIENCE).until(() -> !lines("box/survivor").isEmpty());
         var _ = send(owner, "DELETE", "/v1/functions/doomed", "");
-        List<String> ids = IntStream.range(0, 6).mapToObj(number -> "storm-" + number).toList();
+        List<String> ids =
+                IntStream.range(0, 6).mapToObj(number -> "storm-" + number).toList();
         ids.forEach(id -> start(owner, id, "script", Map.of("kind", "pipeline", "log", "box/" + id, "count", 8)));
 
         cluster.killAll();
@@ -286,28 +325,38 @@ class WorkflowsTest {
     }
 
     private static JsonNode start(NodeClient caller, String id, String function, Map<String, Object> arguments) {
-        Response reply = send(caller, "POST", "/v1/functions/" + function + "/workflows", Json.compact(arguments), "Idempotency-Key", id);
+        Response reply = send(
+                caller,
+                "POST",
+                "/v1/functions/" + function + "/workflows",
+                Json.compact(arguments),
+                "Idempotency-Key",
+                id);
         return api.check("start_workflow", 202, reply).json();
     }
 
     private static JsonNode awaitEnd(NodeClient caller, String id) {
         return await().atMost(PATIENCE)
                 .until(
-                        () -> api.check("find_workflow", 200, send(caller, "GET", "/v1/workflows/" + id, "")).json(),
+                        () -> api.check("find_workflow", 200, send(caller, "GET", "/v1/workflows/" + id, ""))
+                                .json(),
                         record -> !record.path("state").asText().equals("running"));
     }
 
     private static List<String> listed(NodeClient caller, String query) {
         return await().atMost(PATIENCE)
                 .until(
-                        () -> api.check("list_workflows", 200, send(caller, "GET", "/v1/workflows" + query, "")).json(),
+                        () -> api.check("list_workflows", 200, send(caller, "GET", "/v1/workflows" + query, ""))
+                                .json(),
                         page -> page.path("unreachable_shards").asInt() == 0)
                 .findValuesAsText("id");
     }
 
     private static List<String> lines(String object) {
         Response reply = send(owner, "GET", "/" + object, "");
-        return reply.status() == 404 ? List.of() : reply.orThrow().text().lines().toList();
+        return reply.status() == 404
+                ? List.of()
+                : reply.orThrow().text().lines().toList();
     }
 
     /** Sends it again for as long as the cluster is busy. */
@@ -317,18 +366,21 @@ class WorkflowsTest {
                 .ignoreException(NoReplyException.class)
                 .until(
                         () -> caller.send(method, target, BodyPublishers.ofString(body), headers),
-                        reply -> !List.of(202, 429, 503, 504).contains(reply.status()) || (reply.status() == 202 && !target.endsWith("invocations")));
+                        reply -> !List.of(202, 429, 503, 504).contains(reply.status())
+                                || (reply.status() == 202 && !target.endsWith("invocations")));
     }
 
     private static void deploy(String target, byte[] module) {
-        Retrying.untilOk(PATIENCE, () -> owner.send("PUT", "/v1/functions/" + target, BodyPublishers.ofByteArray(module)));
+        Retrying.untilOk(
+                PATIENCE, () -> owner.send("PUT", "/v1/functions/" + target, BodyPublishers.ofByteArray(module)));
     }
 
     private static byte[] build(String compiler, String file, String source) {
         Path folder = cluster.dir();
         Folders.replace(folder.resolve(file), source);
         String command = Checkout.root().resolve("functions/sdk/" + compiler).toString();
-        ExternalCommand.of("env", "-C", folder.toString(), command, file, "-o", "built.wasm").run();
+        ExternalCommand.of("env", "-C", folder.toString(), command, file, "-o", "built.wasm")
+                .run();
         return Folders.readBytes(folder.resolve("built.wasm"));
     }
 }
