@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. An
  * overdue request may only be waiting for a dead shard or a slow disk. So it counts in full only while the cores are behind, as a
  * small call while nearly all calls are slow, and otherwise not at all.
+ *
+ * <p><b>Slowness alone refuses nothing.</b> A stall or a busy host makes calls slow at any load, and refusing some would not help the
+ * rest. So a light load is always admitted, and a node is trusted to use its cores until it has had to refuse.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
@@ -43,6 +46,11 @@ public final class AdmissionController {
     private static final double DEVIATIONS = 2;
 
     private static final int FAR_MORE = 2;
+
+    /** In cores, at least, and as a share of them. With each call counted as a waiting one, that is 25 calls a second. */
+    private static final double LIGHT_LOAD = 0.5;
+
+    private static final double LIGHT_SHARE = 0.25;
 
     /** In seconds. A call that waits longer is slow. */
     private static final double SLOW_AFTER = 0.15;
@@ -88,6 +96,7 @@ public final class AdmissionController {
     private final RecentShare refused;
     private final RecentShare refusedOfLongCalls;
     private final DecayingCount onTheirWay;
+    private final DecayingCount offered;
     private final RecentShare queuedAtCores;
     private long reviewedAt;
     private boolean isLagging;
@@ -102,6 +111,7 @@ public final class AdmissionController {
         this.nanoTime = nanoTime;
         reviewedAt = nanoTime.getAsLong();
         onTheirWay = new DecayingCount(TIME_TO_ASK, reviewedAt);
+        offered = new DecayingCount(Duration.ofSeconds(1), reviewedAt);
         queuedAtCores = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
@@ -117,7 +127,7 @@ public final class AdmissionController {
     public synchronized boolean admit(AdmissionFlow flow, Duration cpu, Object request) {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
-        account.noteSent(secondsOf(cpu), now);
+        noteSent(account, secondsOf(cpu), now);
         boolean fits = fits(account, secondsOf(cpu), 0, now);
         if (flow.isOfCallers()) {
             refusalsOf(secondsOf(cpu)).add(!fits, 1, now);
@@ -139,7 +149,7 @@ public final class AdmissionController {
         if (fits) {
             onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
         } else {
-            account.noteSent(secondsOf(cpu), now);
+            noteSent(account, secondsOf(cpu), now);
             refusalsOf(secondsOf(cpu)).add(flow.isOfCallers(), 1, now);
         }
         return fits;
@@ -204,8 +214,22 @@ public final class AdmissionController {
         return schedulingDelay.get();
     }
 
+    private void noteSent(FlowAccount account, double work, long now) {
+        account.noteSent(work, now);
+        if (account.flow.kind() != Kind.BACKGROUND) {
+            offered.add(account.flow.isOfCallers() ? Math.max(work, WORK_OF_A_WAITING_CALL) : work, now);
+        }
+    }
+
+    private boolean isLoadLight(long now) {
+        return offered.at(now) < Math.max(LIGHT_LOAD, LIGHT_SHARE * cores);
+    }
+
     private boolean fits(FlowAccount own, double work, double unseenWork, long now) {
         Kind kind = own.flow.kind();
+        if (kind != Kind.BACKGROUND && kind != Kind.RETRY && isLoadLight(now)) {
+            return true;
+        }
         double demand = own.demand;
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
@@ -302,10 +326,8 @@ public final class AdmissionController {
             }
         }
         double elapsed = (double) (now - reviewedAt) / 1e9;
-        // Slow disks make every call slow at any load, so slowness alone says nothing until the bound has been reached.
-        double sureness = isLagging ? 1 : flood;
-        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && sureness > OVERDUE_SHARE_WHEN_BEHIND) {
-            pace.loseTrust(sureness * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
+        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && flood > OVERDUE_SHARE_WHEN_BEHIND && !isLoadLight(now)) {
+            pace.loseTrust(flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
         } else {
             pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood));
         }

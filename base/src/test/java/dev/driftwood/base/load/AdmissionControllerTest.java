@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionControllerTest {
     private static final Duration CPU = Duration.ofMillis(6);
@@ -45,10 +49,38 @@ class AdmissionControllerTest {
         assertThat(admitted(FLOOD, 200)).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FUNCTION", "HOT_OBJECT", "STORAGE"})
+    void aLightLoadIsNeverRefusedThoughTheNodeIsColdAndStarvedAndNothingEnds(Kind kind) {
+        controller.beginSlowStart();
+        lag = Duration.ofMillis(300);
+        controller.noteWaitForCore(Duration.ofSeconds(1));
+        for (int tenth = 0; tenth < 200; tenth++) {
+            now += Duration.ofMillis(100).toNanos();
+
+            assertThat(admitted(new AdmissionFlow("light", kind), 2)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void clientsThatEachWaitForTheirAnswerAreNotRefusedAfterAStall() {
+        lag = Duration.ofMillis(300);
+        for (int round = 0; round < 5; round++) {
+            List<Object> calls = Stream.generate(Object::new).limit(64).toList();
+
+            assertThat(calls).allMatch(call -> controller.admit(FLOOD, CPU, call));
+            for (int tenth = 0; tenth < 30; tenth++) {
+                now += Duration.ofMillis(100).toNanos();
+                assertThat(controller.unfinishedOf(FLOOD)).isEqualTo(calls.size());
+            }
+            calls.forEach(call -> controller.release(call, true));
+        }
+    }
+
     @Test
     void aHotObjectWhoseCallsAreOverdueGetsNoMoreThoughThisNodeIsIdle() {
         var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
-        admitted(viral, 10);
+        admitted(viral, 100);
         now += Duration.ofSeconds(1).toNanos();
 
         assertThat(admitted(viral, 10)).isZero();
