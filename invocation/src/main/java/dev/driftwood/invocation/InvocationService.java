@@ -359,6 +359,8 @@ public final class InvocationService implements AutoCloseable {
     public void open(boolean expectsCalls) {
         if (expectsCalls) {
             controller.beginSlowStart();
+        } else {
+            controller.endSlowStart();
         }
         isWarm = true;
     }

@@ -89,6 +89,7 @@ final class Node implements AutoCloseable {
         var membership = own(new Membership(config.membership(), identity, transport, maps, groups, meters));
         var store = own(new ReplicatedStore(config.store(), transport, maps, liveness, groups, meters));
         var admission = new AdmissionController(config.functions().cores(), transport.lag()::recent, System::nanoTime);
+        admission.beginSlowStart();
         var cluster = new InvocationService.Cluster(
                 transport,
                 maps,

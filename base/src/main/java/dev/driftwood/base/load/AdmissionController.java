@@ -204,10 +204,15 @@ public final class AdmissionController {
         return unfinished.accountOf(flow, review()).unfinished();
     }
 
-    /** For a node that has just started, whose code is not compiled yet. It takes a few calls, and more as those end in time. */
+    /** For a node that has just started, whose code is not compiled yet. It takes a few calls, and more while it does not lag. */
     public synchronized void beginSlowStart() {
         var _ = review();
         pace.loseTrust(Double.POSITIVE_INFINITY);
+    }
+
+    /** For a node that has no load to return to. */
+    public synchronized void endSlowStart() {
+        pace.regainTrust(Double.POSITIVE_INFINITY);
     }
 
     public Duration schedulingDelay() {
@@ -328,7 +333,7 @@ public final class AdmissionController {
         double elapsed = (double) (now - reviewedAt) / 1e9;
         if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && flood > OVERDUE_SHARE_WHEN_BEHIND && !isLoadLight(now)) {
             pace.loseTrust(flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
-        } else {
+        } else if (!isLagging) {
             pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood));
         }
         reviewedAt = now;

@@ -42,6 +42,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void andNoMoreWhileItLags() {
+        controller.beginSlowStart();
+        lag = Duration.ofMillis(100);
+        now += Duration.ofSeconds(20).toNanos();
+
+        assertThat(admitted(FLOOD, 1000)).isBetween(10L, 30L);
+    }
+
+    @Test
     void aPauseOfTheNodeRefusesNothing() {
         lag = Duration.ofMillis(400);
         now += lag.toNanos();
