@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * small call while nearly all calls are slow, and otherwise not at all.
  *
  * <p><b>Slowness alone refuses nothing.</b> A stall or a busy host makes calls slow at any load, and refusing some would not help the
- * rest. So a light load is always admitted, and a node is trusted to use its cores until it has had to refuse.
+ * rest. So a few calls of a light load are always admitted, and a node is trusted to use its cores until it has had to refuse.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
@@ -51,6 +51,9 @@ public final class AdmissionController {
     private static final double LIGHT_LOAD = 0.5;
 
     private static final double LIGHT_SHARE = 0.25;
+
+    /** With more unfinished, a node is too slow even for a light load, and calls that it accepted would run out of time. */
+    private static final int FEW_REQUESTS = 32;
 
     /** In seconds. A call that waits longer is slow. */
     private static final double SLOW_AFTER = 0.15;
@@ -232,7 +235,7 @@ public final class AdmissionController {
 
     private boolean fits(FlowAccount own, double work, double unseenWork, long now) {
         Kind kind = own.flow.kind();
-        if (kind != Kind.BACKGROUND && kind != Kind.RETRY && isLoadLight(now)) {
+        if (kind != Kind.BACKGROUND && kind != Kind.RETRY && unfinished.count() < FEW_REQUESTS && isLoadLight(now)) {
             return true;
         }
         double demand = own.demand;

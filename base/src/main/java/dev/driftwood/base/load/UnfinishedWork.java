@@ -48,6 +48,10 @@ final class UnfinishedWork {
         return accounts.computeIfAbsent(flow, _ -> new FlowAccount(flow, now));
     }
 
+    int count() {
+        return requests.size();
+    }
+
     Collection<FlowAccount> flows() {
         return withWork;
     }

@@ -60,15 +60,30 @@ class AdmissionControllerTest {
 
     @ParameterizedTest
     @EnumSource(names = {"FUNCTION", "HOT_OBJECT", "STORAGE"})
-    void aLightLoadIsNeverRefusedThoughTheNodeIsColdAndStarvedAndNothingEnds(Kind kind) {
+    void aLightLoadIsNotRefusedThoughTheNodeIsColdAndStarvedAndEachCallTakesFourSeconds(Kind kind) {
         controller.beginSlowStart();
         lag = Duration.ofMillis(300);
         controller.noteWaitForCore(Duration.ofSeconds(1));
-        for (int tenth = 0; tenth < 200; tenth++) {
-            now += Duration.ofMillis(100).toNanos();
+        for (int call = 0; call < 100; call++) {
+            now += Duration.ofMillis(200).toNanos();
+            controller.release(call - 20, true);
 
-            assertThat(admitted(new AdmissionFlow("light", kind), 2)).isEqualTo(2);
+            assertThat(controller.admit(new AdmissionFlow("light", kind), Duration.ofMillis(50), call))
+                    .isTrue();
         }
+    }
+
+    @Test
+    void butItIsOnceDozensOfItsCallsAreUnfinished() {
+        controller.beginSlowStart();
+        lag = Duration.ofMillis(300);
+        long admitted = 0;
+        for (int tenth = 0; tenth < 40; tenth++) {
+            now += Duration.ofMillis(100).toNanos();
+            admitted += admitted(FLOOD, 2);
+        }
+
+        assertThat(admitted).isLessThan(40);
     }
 
     @Test
