@@ -55,6 +55,9 @@ public final class AdmissionController {
     /** With more unfinished, a node is too slow even for a light load, and calls that it accepted would run out of time. */
     private static final int FEW_REQUESTS = 32;
 
+    private static final int FEW_REQUESTS_WHEN_STARVED = 8;
+    private static final Duration LAG_WHEN_STARVED = Duration.ofMillis(100);
+
     /** In seconds. A call that waits longer is slow. */
     private static final double SLOW_AFTER = 0.15;
 
@@ -102,6 +105,7 @@ public final class AdmissionController {
     private final DecayingCount offered;
     private final RecentShare queuedAtCores;
     private long reviewedAt;
+    private Duration lag = Duration.ZERO;
     private boolean isLagging;
     private boolean areCallsSlow;
     private boolean areCoresBehind;
@@ -229,13 +233,17 @@ public final class AdmissionController {
         }
     }
 
+    private boolean hasFewRequests() {
+        return unfinished.count() < (lag.compareTo(LAG_WHEN_STARVED) < 0 ? FEW_REQUESTS : FEW_REQUESTS_WHEN_STARVED);
+    }
+
     private boolean isLoadLight(long now) {
         return offered.at(now) < Math.max(LIGHT_LOAD, LIGHT_SHARE * cores);
     }
 
     private boolean fits(FlowAccount own, double work, double unseenWork, long now) {
         Kind kind = own.flow.kind();
-        if (kind != Kind.BACKGROUND && kind != Kind.RETRY && unfinished.count() < FEW_REQUESTS && isLoadLight(now)) {
+        if (kind != Kind.BACKGROUND && kind != Kind.RETRY && hasFewRequests() && isLoadLight(now)) {
             return true;
         }
         double demand = own.demand;
@@ -318,7 +326,8 @@ public final class AdmissionController {
         if (now - reviewedAt < REVIEW_INTERVAL.toNanos()) {
             return now;
         }
-        isLagging = schedulingDelay.get().compareTo(LAG_OF_A_QUEUE) >= 0;
+        lag = schedulingDelay.get();
+        isLagging = lag.compareTo(LAG_OF_A_QUEUE) >= 0;
         queuedAtCores.add(secondsOf(waitForCore) > SLOW_AFTER, secondsOf(REVIEW_INTERVAL), now);
         areCallsSlow = slow.at(now) > SLOW_SHARE_OF_A_QUEUE;
         double flood =

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionControllerTest {
     private static final Duration CPU = Duration.ofMillis(6);
@@ -59,14 +59,14 @@ class AdmissionControllerTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FUNCTION", "HOT_OBJECT", "STORAGE"})
-    void aLightLoadIsNotRefusedThoughTheNodeIsColdAndStarvedAndEachCallTakesFourSeconds(Kind kind) {
+    @CsvSource({"FUNCTION, 50, 20", "HOT_OBJECT, 50, 20", "STORAGE, 50, 20", "FUNCTION, 500, 7"})
+    void aLightLoadIsNotRefusedThoughTheNodeIsColdAndLagsAndCallsTakeSeconds(Kind kind, int lagMillis, int atOnce) {
         controller.beginSlowStart();
-        lag = Duration.ofMillis(300);
+        lag = Duration.ofMillis(lagMillis);
         controller.noteWaitForCore(Duration.ofSeconds(1));
         for (int call = 0; call < 100; call++) {
             now += Duration.ofMillis(200).toNanos();
-            controller.release(call - 20, true);
+            controller.release(call - atOnce, true);
 
             assertThat(controller.admit(new AdmissionFlow("light", kind), Duration.ofMillis(50), call))
                     .isTrue();
@@ -76,7 +76,7 @@ class AdmissionControllerTest {
     @Test
     void butItIsOnceDozensOfItsCallsAreUnfinished() {
         controller.beginSlowStart();
-        lag = Duration.ofMillis(300);
+        lag = Duration.ofMillis(50);
         long admitted = 0;
         for (int tenth = 0; tenth < 40; tenth++) {
             now += Duration.ofMillis(100).toNanos();
