@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionControllerTest {
     private static final Duration CPU = Duration.ofMillis(6);
@@ -38,6 +42,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void andNoMoreWhileItLags() {
+        controller.beginSlowStart();
+        lag = Duration.ofMillis(100);
+        now += Duration.ofSeconds(20).toNanos();
+
+        assertThat(admitted(FLOOD, 1000)).isBetween(10L, 30L);
+    }
+
+    @Test
     void aPauseOfTheNodeRefusesNothing() {
         lag = Duration.ofMillis(400);
         now += lag.toNanos();
@@ -45,10 +58,53 @@ class AdmissionControllerTest {
         assertThat(admitted(FLOOD, 200)).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @CsvSource({"FUNCTION, 50, 20", "HOT_OBJECT, 50, 20", "STORAGE, 50, 20", "FUNCTION, 500, 7"})
+    void aLightLoadIsNotRefusedThoughTheNodeIsColdAndLagsAndCallsTakeSeconds(Kind kind, int lagMillis, int atOnce) {
+        controller.beginSlowStart();
+        lag = Duration.ofMillis(lagMillis);
+        controller.noteWaitForCore(Duration.ofSeconds(1));
+        for (int call = 0; call < 100; call++) {
+            now += Duration.ofMillis(200).toNanos();
+            controller.release(call - atOnce, true);
+
+            assertThat(controller.admit(new AdmissionFlow("light", kind), Duration.ofMillis(50), call))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void butItIsOnceDozensOfItsCallsAreUnfinished() {
+        controller.beginSlowStart();
+        lag = Duration.ofMillis(50);
+        long admitted = 0;
+        for (int tenth = 0; tenth < 40; tenth++) {
+            now += Duration.ofMillis(100).toNanos();
+            admitted += admitted(FLOOD, 2);
+        }
+
+        assertThat(admitted).isLessThan(40);
+    }
+
+    @Test
+    void clientsThatEachWaitForTheirAnswerAreNotRefusedAfterAStall() {
+        lag = Duration.ofMillis(300);
+        for (int round = 0; round < 5; round++) {
+            List<Object> calls = Stream.generate(Object::new).limit(64).toList();
+
+            assertThat(calls).allMatch(call -> controller.admit(FLOOD, CPU, call));
+            for (int tenth = 0; tenth < 30; tenth++) {
+                now += Duration.ofMillis(100).toNanos();
+                assertThat(controller.unfinishedOf(FLOOD)).isEqualTo(calls.size());
+            }
+            calls.forEach(call -> controller.release(call, true));
+        }
+    }
+
     @Test
     void aHotObjectWhoseCallsAreOverdueGetsNoMoreThoughThisNodeIsIdle() {
         var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
-        admitted(viral, 10);
+        admitted(viral, 100);
         now += Duration.ofSeconds(1).toNanos();
 
         assertThat(admitted(viral, 10)).isZero();
