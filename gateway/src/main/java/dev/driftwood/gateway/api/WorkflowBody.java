@@ -47,7 +47,7 @@ record WorkflowBody(
                 workflow.getChildren(),
                 workflow.getChildrenEnded(),
                 workflow.getIsCancelled() && state == Workflows.State.RUNNING,
-                root.getPhase() == WorkflowMember.Phase.READY ? time : null,
+                root.getPhase() == WorkflowMember.Phase.READY && root.getIsSleeping() ? time : null,
                 state == Workflows.State.SUCCEEDED ? ending.getResult() : null,
                 ending.hasFault()
                         ? new Problem(

@@ -100,8 +100,8 @@ public record WorkflowEndpoints(
 
     /** A workflow may outlive its function's name, and the record of its first step. */
     private WorkflowReport startOrJoin(InvocationRequest request) throws RequestFailure {
-        RequestFailure ifAbsent =
-                ErrorCode.IDEMPOTENCY_CONFLICT.because("This id named a workflow that has just expired.");
+        RequestFailure ifAbsent = ErrorCode.IDEMPOTENCY_CONFLICT.because(
+                "This id named a workflow that has just expired, or that a revival has lost.");
         try {
             var _ = InvocationEndpoints.send(forwarder, request.asWorkflow(), Duration.ZERO);
         } catch (RequestFailure failure) {

@@ -1500,7 +1500,7 @@ components:
         children: {type: integer, description: "How many it has called, with their own"}
         children_ended: {type: integer}
         cancelling: {type: boolean}
-        wakes: {type: [string, "null"], description: When its next step is due}
+        wakes: {type: [string, "null"], description: When its sleep ends}
         result: {type: [string, "null"], description: What it printed in all of its steps}
         error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Problem"}]}
         log: {type: string, description: The standard error of its last step}

@@ -143,10 +143,10 @@ final class InvocationLedger {
             return Verdict.newBuilder().setIsStale(true).build();
         }
         if (known.isEmpty()) {
-            if (!WorkflowLedger.awaits(table, request) || !deliveries.begin(request)) {
+            if (!WorkflowLedger.awaits(table, context, request) || !deliveries.begin(request)) {
                 return DENIED;
             }
-            WorkflowLedger.begin(table, request);
+            WorkflowLedger.begin(table, context, request);
         }
         earlyRuns.forget(request.getId());
         Entry entry = known.orElseGet(() -> lostDeliveries.endIfActedOn(entries.add(Entry.newBuilder()

@@ -8,6 +8,8 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.wire.WorkflowStep;
+import dev.driftwood.invocation.workflow.Steps;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
@@ -61,7 +63,7 @@ final class RevivalLedger {
     static ByteString labelOf(Entry planned) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
-                .setId(whole.hasOrigin() ? LostDeliveries.nameOfEvent(whole.getOrigin()) : whole.getId())
+                .setId(nameOfWork(whole))
                 .setSeed(whole.getSeed())
                 .setTimeMillis(whole.getTimeMillis())
                 .setAccount(whole.getAccount());
@@ -77,6 +79,15 @@ final class RevivalLedger {
                 .setWritesMade(planned.getRound().getKeysCount())
                 .build()
                 .toByteString();
+    }
+
+    /** What must not be begun again once the request has written. */
+    private static String nameOfWork(Request request) {
+        WorkflowStep step = request.getStep();
+        if (request.hasOrigin() || step.hasOrigin()) {
+            return LostDeliveries.nameOfEvent(request.hasOrigin() ? request.getOrigin() : step.getOrigin());
+        }
+        return request.hasStep() ? Steps.idOf(Steps.startOf(step.getWorkflow())) : request.getId();
     }
 
     /** Whether the command has to wait for the survey. An open round may be aborted, since the survey waits for its rows. */

@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.workflow;
 
 import dev.driftwood.invocation.CallForwarder;
-import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationReply;
 import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.function.Grants;
@@ -47,17 +46,14 @@ record StepInvoker(CallForwarder calls, Function<String, Optional<Grants>> grant
                 Optional.of(
                         hasVersion ? step.getStep().toBuilder().setCode(code).build() : step.getStep()));
         return switch (calls.invoke(request, WAIT)) {
-            // A revived home may have the record of a step that its member has forgotten.
-            case InvocationReply.Accepted(InvocationRecord record) ->
-                Optional.ofNullable(record.failure())
-                        .filter(failure -> failure.code().equals(Outbox.WRITES_LOST))
-                        .map(failure -> impossible(failure.code(), failure.message()))
-                        .orElse(new Accepted());
+            case InvocationReply.Accepted _ -> new Accepted();
             case InvocationReply.Unknown _ -> new Deferred(false);
             case InvocationReply.Refused(var reason, var message) ->
                 switch (reason) {
                     case UNKNOWN_FUNCTION -> impossible("no_such_function", message);
-                    case CONFLICT -> impossible(Outbox.WRITES_LOST, "the id of its next step names another invocation");
+                    // Home denies a step that is still due for no other reason, unless a client has taken its id.
+                    case CONFLICT ->
+                        impossible(Outbox.WRITES_LOST, "its home has been revived, and may have lost steps that wrote");
                     case OVERLOADED -> new Deferred(true);
                     case UNAVAILABLE -> new Deferred(false);
                 };

@@ -18,6 +18,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,10 +132,15 @@ public final class WorkflowDispatcher {
                             rows.member(id.workflow(), 0).orElseThrow());
                     chores.add(new Chore(id, () -> forget(root)));
                 });
-        rows.dueIn(WorkflowTable.Queue.READY, now)
-                .limit(MAX_ROWS_SEARCHED)
-                .filter(isOpen)
-                .limit(Math.max(0, maxAtOnce - inHand.size()))
+        int room = Math.max(0, maxAtOnce - inHand.size());
+        UnaryOperator<Stream<MemberId>> first =
+                due -> due.limit(MAX_ROWS_SEARCHED).filter(isOpen).limit(room);
+        // Only a sleep waits for a clock, so one that is wrong holds up nothing else.
+        Stream.concat(
+                        first.apply(rows.dueIn(WorkflowTable.Queue.SLEEPING, now)),
+                        first.apply(rows.dueIn(WorkflowTable.Queue.READY, Long.MAX_VALUE)))
+                .sorted(Comparator.comparingLong(MemberId::millis))
+                .limit(room)
                 .forEach(id -> {
                     Request step = stepOf(rows, id);
                     chores.add(new Chore(id, () -> send(step)));

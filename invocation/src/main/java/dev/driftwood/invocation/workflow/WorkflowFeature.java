@@ -131,7 +131,10 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
                 List.of(new ContentPiece.Bytes(UnsafeByteOperations.unsafeWrap(rest.encode()))),
                 Metadata.NONE.with(Map.of(CHECKPOINTS, String.valueOf(step.getCheckpoints() + 1))));
         WorkflowWait.Builder wait = WorkflowWait.newBuilder()
-                .setUntilMillis(clock.millis() + checkpoint.sleep().toMillis())
+                .setUntilMillis(
+                        checkpoint.sleep().isZero()
+                                ? 0
+                                : clock.millis() + checkpoint.sleep().toMillis())
                 .setFunction(checkpoint.function())
                 .addAllArguments(checkpoint.arguments());
         attempt.commitAlso(

@@ -16,6 +16,8 @@ import dev.driftwood.invocation.wire.WorkflowOrBuilder;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.invocation.wire.WorkflowWait;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.outbox.Outbox;
 import java.time.Duration;
@@ -39,6 +41,8 @@ import java.util.Optional;
  *   <li><b>The continuation is one of the step's writes,</b> so the two are committed together, or not at all.
  *   <li><b>The command that ends the step says what follows.</b> It makes the children, or gives the parent the report. A step that has
  *       failed has written nothing, so the next one starts from the same continuation and repeats nothing.
+ * <li><b>A revived home</b> may have forgotten steps that wrote, so it accepts no step of an earlier workflow. Their receipts bear the
+ *       name of the workflow's start, or of its event, so one that it has forgotten altogether is not started again.
  * </ol>
  *
  * The {@link WorkflowDispatcher} only proposes, so it may crash, lag or have a rival. Clocks decide only when.
@@ -66,19 +70,19 @@ public final class WorkflowLedger {
     }
 
     /** Whether a request that home does not know may be accepted. If it is, call {@link #begin}. */
-    public static boolean awaits(Table shard, Request request) {
+    public static boolean awaits(Table shard, ApplyContext context, Request request) {
         if (!request.hasStep()) {
             return true;
         }
         var ledger = new WorkflowLedger(shard, request.getStep().getWorkflow());
         return Steps.isStart(request.getStep())
                 ? !ledger.workflow.hasRequest()
-                : ledger.awaiting(request.getStep()).isPresent();
+                : ledger.awaiting(request.getStep()).isPresent() && ledger.workflow.getRevival() == revivalOf(context);
     }
 
-    public static void begin(Table shard, Request request) {
+    public static void begin(Table shard, ApplyContext context, Request request) {
         if (request.hasStep()) {
-            new WorkflowLedger(shard, request.getStep().getWorkflow()).begin(request);
+            new WorkflowLedger(shard, request.getStep().getWorkflow()).begin(request, revivalOf(context));
         }
     }
 
@@ -129,10 +133,15 @@ public final class WorkflowLedger {
                         && workflow.getIsCancelled() == step.getIsCancelled());
     }
 
-    private void begin(Request request) {
+    private static int revivalOf(ApplyContext context) {
+        return RecoveryEpoch.of(context.index()).revival();
+    }
+
+    private void begin(Request request, int revival) {
         WorkflowMember.Builder member;
         if (Steps.isStart(request.getStep())) {
-            rows.add(workflow.setRequest(request.toBuilder().setId(id).clearStep())
+            rows.add(workflow.setRevival(revival)
+                    .setRequest(request.toBuilder().setId(id).clearStep())
                     .build());
             member = WorkflowMember.newBuilder().setWorkflow(id).setArguments(request.getArguments());
         } else {
@@ -158,7 +167,7 @@ public final class WorkflowLedger {
             member.setFailures(member.getFailures() + (unfinished.hasBlocked() ? 0 : 1));
         }
         if (isWorthRepeating(ending.getFault()) && member.getFailures() <= WorkflowLimits.MAX_RETRIES_OF_A_STEP) {
-            makeReady(member, now + (FIRST_PAUSE.toMillis() << member.getFailures()));
+            sleep(member, now + (FIRST_PAUSE.toMillis() << member.getFailures()));
         } else if (step.getIsCancelled()) {
             conclude(member, failure(CANCELLED).setLog(ending.getLog()), now);
         } else if (ending.hasWait()) {
@@ -179,7 +188,7 @@ public final class WorkflowLedger {
     private void suspend(WorkflowMember.Builder member, Ending ending, long now) {
         WorkflowWait wait = ending.getWait();
         member.setCheckpoints(member.getCheckpoints() + 1).clearArguments().clearReportsSize();
-        Optional<Fault> passed = WorkflowLimits.passedBy(workflow.build(), member.build(), wait);
+        Optional<Fault> passed = WorkflowLimits.passedBy(workflow.build(), member.build(), wait, now);
         if (passed.isPresent()) {
             conclude(member.setIsFinal(true), failure(passed.get()).setLog(ending.getLog()), now);
             return;
@@ -206,7 +215,11 @@ public final class WorkflowLedger {
                             .setArguments(arguments),
                     now);
         }
-        awaitChildren(member, workflow.getIsCancelled() ? now : wait.getUntilMillis());
+        if (wait.getUntilMillis() > 0 && wait.getArgumentsCount() == 0 && !workflow.getIsCancelled()) {
+            sleep(member, wait.getUntilMillis());
+        } else {
+            awaitChildren(member, now);
+        }
     }
 
     private void awaitChildren(WorkflowMember.Builder member, long millis) {
@@ -218,7 +231,11 @@ public final class WorkflowLedger {
     }
 
     private void makeReady(WorkflowMember.Builder member, long millis) {
-        rows.save(member.setPhase(Phase.READY).setMillis(millis));
+        rows.save(member.setPhase(Phase.READY).setIsSleeping(false).setMillis(millis));
+    }
+
+    private void sleep(WorkflowMember.Builder member, long untilMillis) {
+        rows.save(member.setPhase(Phase.READY).setIsSleeping(true).setMillis(untilMillis));
     }
 
     private void conclude(WorkflowMember.Builder member, Ending.Builder ending, long now) {
@@ -274,7 +291,7 @@ public final class WorkflowLedger {
     private void wake(WorkflowMember member, long now) {
         if (member.getPhase() == Phase.WAITING) {
             rows.childrenOf(member).forEach(child -> wake(child, now));
-        } else if (member.getPhase() == Phase.READY && member.getMillis() > now) {
+        } else if (member.getPhase() == Phase.READY && member.getIsSleeping()) {
             makeReady(member.toBuilder(), now);
         }
     }

@@ -26,14 +26,14 @@ final class WorkflowLimits {
     private WorkflowLimits() {}
 
     /** For a member whose checkpoint has been counted. */
-    static Optional<Fault> passedBy(Workflow workflow, WorkflowMember member, WorkflowWait wait) {
+    static Optional<Fault> passedBy(Workflow workflow, WorkflowMember member, WorkflowWait wait, long now) {
         if (member.getSteps() >= MAX_STEPS_OF_A_MEMBER) {
             return Optional.of(fault("it takes more than " + MAX_STEPS_OF_A_MEMBER + " steps"));
         } else if (workflow.getChildren() + wait.getArgumentsCount() > MAX_CHILDREN) {
             return Optional.of(fault("its workflow has more than " + MAX_CHILDREN + " children in all"));
         } else if (wait.getArgumentsCount() > 0 && member.getDepth() == MAX_DEPTH) {
             return Optional.of(fault("its calls nest more than " + MAX_DEPTH + " deep"));
-        } else if (wait.getUntilMillis() - workflow.getRequest().getTimeMillis() > MAX_AGE.toMillis()) {
+        } else if (Math.max(now, wait.getUntilMillis()) - workflow.getRequest().getTimeMillis() > MAX_AGE.toMillis()) {
             return Optional.of(fault("it would last for more than " + MAX_AGE.toDays() + " days"));
         }
         return Optional.empty();

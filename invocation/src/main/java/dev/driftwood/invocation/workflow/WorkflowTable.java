@@ -25,9 +25,10 @@ import java.util.stream.StreamSupport;
  * <pre>
  *   'w' | id | 0                        Workflow
  *   'w' | id | 0 | member:4             WorkflowMember
- *   'r' | millis:8 | id | 0 | member:4  turn:8, of the members that are ready, by when they are due
+ *   'r' | millis:8 | id | 0 | member:4  turn:8, of the members that are ready, by since when
+ *   'z' | millis:8 | id | 0 | member:4  turn:8, of those that sleep, by until when
  *   'e' | millis:8 | id | 0 | 0:4       turn:8, of the roots that have ended, by when
- *   'R', 'E'                            the first key of each of those queues, so that no scan wades through deleted rows
+ *   'R', 'Z', 'E'                       the first key of each of those queues, so that no scan wades through deleted rows
  *   'm' | hash                          count:8, of the members that may yet run this module
  *   'f' | ...                           every workflow, in the form of a {@link FailureIndex}
  *   's'                                 after a split, the key from which the other half's rows have yet to be dropped
@@ -41,6 +42,7 @@ class WorkflowTable {
 
     enum Queue {
         READY("r", "R"),
+        SLEEPING("z", "Z"),
         ENDED("e", "E");
 
         private final ByteString rows;
@@ -56,7 +58,7 @@ class WorkflowTable {
         }
     }
 
-    record MemberId(String workflow, int number, int turn) {}
+    record MemberId(String workflow, int number, int turn, long millis) {}
 
     private final TableView view;
 
@@ -79,13 +81,13 @@ class WorkflowTable {
                         member(parent.getWorkflow(), parent.getFirstChild() + i).orElseThrow());
     }
 
-    /** The members whose time is no later than this, the earliest first. */
+    /** The members whose time is before this, the earliest first. */
     Stream<MemberId> dueIn(Queue queue, long millis) {
-        ByteString end = queue.at(millis + 1);
+        ByteString end = queue.at(millis);
         return view.get(queue.head).stream()
                 .filter(head -> ByteString.unsignedLexicographicalComparator().compare(head, end) < 0)
                 .flatMap(head -> rows(head, end))
-                .map(row -> idIn(row.key().substring(QUEUE_PREFIX_BYTES), row.value()));
+                .map(WorkflowTable::idIn);
     }
 
     List<String> modulesInUse() {
@@ -219,7 +221,7 @@ class WorkflowTable {
 
         private static Optional<Queue> queueOf(WorkflowMember member) {
             return member.getPhase() == Phase.READY
-                    ? Optional.of(Queue.READY)
+                    ? Optional.of(member.getIsSleeping() ? Queue.SLEEPING : Queue.READY)
                     : Optional.of(Queue.ENDED).filter(_ -> member.getPhase() == Phase.ENDED && member.getNumber() == 0);
         }
 
@@ -233,12 +235,14 @@ class WorkflowTable {
         return StreamSupport.stream(view.scan(from, to).spliterator(), false);
     }
 
-    private static MemberId idIn(ByteString name, ByteString turn) {
-        int numberAt = name.size() - Integer.BYTES;
+    private static MemberId idIn(TableView.Entry queued) {
+        ByteString key = queued.key();
+        int numberAt = key.size() - Integer.BYTES;
         return new MemberId(
-                name.substring(0, numberAt - 1).toStringUtf8(),
-                name.substring(numberAt).asReadOnlyByteBuffer().getInt(),
-                (int) turn.asReadOnlyByteBuffer().getLong());
+                key.substring(QUEUE_PREFIX_BYTES, numberAt - 1).toStringUtf8(),
+                key.substring(numberAt).asReadOnlyByteBuffer().getInt(),
+                (int) queued.value().asReadOnlyByteBuffer().getLong(),
+                key.substring(1).asReadOnlyByteBuffer().getLong());
     }
 
     /** Every workflow's id is printable ASCII. */

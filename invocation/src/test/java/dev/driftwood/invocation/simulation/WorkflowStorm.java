@@ -84,6 +84,8 @@ final class WorkflowStorm extends Simulation {
                     () -> onAnyNode(_ -> workflows.find(id).ifPresent(workflows::cancel)));
             inTheStorm(3, () -> onAnyNode(_ -> workflows.find(id).ifPresent(workflows::retry)));
         }
+        // A workflow outlasts its steps' records, so those must not be what stops a late send.
+        inTheStorm(1, homes::expireAll);
         network.loseCalls(random.nextDouble(0.2));
         time.after(STORM, () -> network.loseCalls(0));
         inTheStorm(random.nextInt(12), this::strike);
@@ -151,7 +153,7 @@ final class WorkflowStorm extends Simulation {
         }
     }
 
-    /** Each node sees the shards a little late, and in the storm may wrongly believe that it leads one. */
+    /** Each node sees the shards a little late. In the storm it may lag far behind, and wrongly believe that it leads one. */
     private void tick() {
         tickNodes();
         List<SimulatedNode> awake = awakeNodes();
@@ -162,9 +164,9 @@ final class WorkflowStorm extends Simulation {
                             (awake.get(shard.value() % awake.size()) == node && network.isUp(shard))
                                     || network.loses()))
                     .toList();
-            time.after(network.latency(), () -> {
+            views.forEach(node::review);
+            time.after(network.loses() ? network.upTo(STORM) : network.latency(), () -> {
                 if (node.isAwake()) {
-                    views.forEach(node::review);
                     dispatcherOf(node)
                             .review(views.stream().filter(Replica::isLeader).toList());
                 }

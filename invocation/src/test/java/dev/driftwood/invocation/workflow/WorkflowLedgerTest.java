@@ -1,24 +1,31 @@
 package dev.driftwood.invocation.workflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.invocation.wire.Code;
-import java.util.Collections;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Request;
-import org.junit.jupiter.api.Test;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowWait;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.ShardId;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** What the simulator's small workflows do not come to. */
 class WorkflowLedgerTest {
     private static final String ID = "flow";
+    private static final ApplyContext AT_FIRST = contextAt(1);
     private static final Ending RETURNS = Ending.getDefaultInstance();
     private static final Ending TIMES_OUT = failure("timed_out", false);
 
@@ -63,13 +70,22 @@ class WorkflowLedgerTest {
     }
 
     @Test
+    void aRevivedHomeAcceptsNoStepOfAnEarlierWorkflow() {
+        step(0, calls("", 0));
+
+        assertThat(WorkflowLedger.awaits(
+                        shard, contextAt(RecoveryEpoch.ofRevival(1).firstIndex()), next(0)))
+                .isFalse();
+    }
+
+    @Test
     void aStepThatWasMadeBeforeACancelIsNotAcceptedAfterIt() {
         step(0, calls("", 0));
         Request early = next(0);
         apply(WorkflowCommand.newBuilder().setCancel(true));
 
-        assertThat(WorkflowLedger.awaits(shard, early)).isFalse();
-        assertThat(WorkflowLedger.awaits(shard, next(0))).isTrue();
+        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, early)).isFalse();
+        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, next(0))).isTrue();
     }
 
     @Test
@@ -109,9 +125,9 @@ class WorkflowLedgerTest {
 
     private void step(int member, Ending ending) {
         Request request = next(member);
-        assertThat(WorkflowLedger.awaits(shard, request)).isTrue();
-        WorkflowLedger.begin(shard, request);
-        assertThat(WorkflowLedger.awaits(shard, request)).isFalse();
+        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, request)).isTrue();
+        WorkflowLedger.begin(shard, AT_FIRST, request);
+        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, request)).isFalse();
         WorkflowLedger.end(shard, Entry.newBuilder().setRequest(request).build(), ending);
     }
 
@@ -119,27 +135,38 @@ class WorkflowLedgerTest {
         Optional<WorkflowMember> member = rows.member(ID, number);
         return Request.newBuilder()
                 .setCode(Code.newBuilder().setHash(number == 0 ? "root" : "other"))
-                .setStep(member.map(found -> Steps.next(report().getWorkflow(), found)).orElse(Steps.startOf(ID)))
+                .setStep(member.map(found -> Steps.next(report().getWorkflow(), found))
+                        .orElse(Steps.startOf(ID)))
                 .build();
     }
 
     private void apply(WorkflowCommand.Builder command) {
-        var _ = new WorkflowLedger(shard, ID).apply(command.setTarget(next(0).getStep()).build());
+        var _ = new WorkflowLedger(shard, ID)
+                .apply(command.setTarget(next(0).getStep()).build());
     }
 
     private WorkflowReport report() {
         return WorkflowMachine.reportOf(rows, ID);
     }
 
+    private static ApplyContext contextAt(long index) {
+        return new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL);
+    }
+
     private static Ending calls(String function, int children) {
         return Ending.newBuilder()
-                .setWait(WorkflowWait.newBuilder().setFunction(function).addAllArguments(Collections.nCopies(children, "{}")))
+                .setWait(WorkflowWait.newBuilder()
+                        .setFunction(function)
+                        .addAllArguments(Collections.nCopies(children, "{}")))
                 .build();
     }
 
     private static Ending failure(String code, boolean isOfFunction) {
         return Ending.newBuilder()
-                .setFault(Fault.newBuilder().setCode(code).setMessage("x".repeat(2000)).setOfFunction(isOfFunction))
+                .setFault(Fault.newBuilder()
+                        .setCode(code)
+                        .setMessage("x".repeat(2000))
+                        .setOfFunction(isOfFunction))
                 .build();
     }
 }

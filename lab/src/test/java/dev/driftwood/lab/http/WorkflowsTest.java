@@ -94,7 +94,7 @@ class WorkflowsTest {
             kinds[kind]();
             """;
 
-    /** Its steps together pass the limit on bytes written, and one file stays open through all of them. */
+    /** Its steps together pass the limit on bytes written, one file stays open through them, and its state is too large for a log entry. */
     private static final String PROGRAM = """
             #include <driftwood.h>
             static unsigned descend(FILE *file, unsigned depth) {
@@ -107,8 +107,11 @@ class WorkflowsTest {
               return descend(file, depth - 1) + mine;
             }
             int main(void) {
+              static volatile char large[1 << 20];
+              for (size_t i = 0; i < sizeof large; i++) large[i] = i % 251;
               FILE *file = fopen("/box/c/log", "a");
               printf("%u ", descend(file, 4));
+              for (size_t i = 0; i < sizeof large; i++) if (large[i] != (char)(i % 251)) return 1;
               const char *each[] = {"{\\"kind\\":\\"leaf\\",\\"log\\":\\"box/c/leaf\\",\\"name\\":\\"x\\"}", "{\\"kind\\":\\"none\\"}"};
               dw_result *ended = dw_try_call_all("script", each, 2);
               printf("%s %s%s", ended[1].code, ended[0].text, dw_call("script", each[0]));
