@@ -189,7 +189,7 @@ public final class AdmissionController {
         unfinished.remove(request).filter(_ -> hasEnded).ifPresent(ended -> {
             boolean isSlow = ended.waitBy(now) > SLOW_AFTER;
             pace.noteEnded(ended.work, now);
-            ended.account.slow.add(isSlow, ended.work, now);
+            ended.account.noteEnded(isSlow, ended.work, now);
             if (ended.account.flow.isOfCallers()) {
                 slow.add(isSlow, ended.work, now);
             }
@@ -199,6 +199,11 @@ public final class AdmissionController {
     /** Notes how long a function would now wait for one of this node's cores. */
     public void noteWaitForCore(Duration wait) {
         waitForCore = wait;
+    }
+
+    /** Notes that the whole cluster sends so many times as much of a hot object's flow as this node does. */
+    public synchronized void noteGateways(AdmissionFlow flow, double gateways) {
+        unfinished.accountOf(flow, review()).gateways = gateways;
     }
 
     /** Whether calls have lately waited long for this node's cores, or been refused. */
@@ -267,7 +272,7 @@ public final class AdmissionController {
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
-        if (kind == Kind.HOT_OBJECT && own.isMostlyOverdue()) {
+        if (kind == Kind.HOT_OBJECT && (own.isMostlyOverdue() || own.exceedsItsShareOfHolders(cores, horizon, work, now))) {
             // Its holders are full, which no pace of this node shows.
             return false;
         }

@@ -10,6 +10,10 @@ final class FlowAccount {
     /** A function's flow stands for many objects. So a hot object yields to it unless the function sends this many times more. */
     private static final int OBJECTS_OF_A_FUNCTION = 8;
 
+    private static final int HOLDERS = 3;
+    private static final double SURELY_MORE = 2;
+    private static final double SHARE_AFTER_THE_END = 0.75;
+
     /** Some of the flow's requests. */
     static final class Tally {
         int count;
@@ -31,6 +35,10 @@ final class FlowAccount {
     final Tally stuck = new Tally();
     final RecentShare slow;
     private final DecayingCount sent;
+    private final DecayingCount ended;
+
+    /** How many nodes like this one send it. */
+    double gateways = 1;
 
     /** About the cores that it asks for, refused or not, as flows are compared. */
     double demand;
@@ -38,6 +46,7 @@ final class FlowAccount {
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
         slow = new RecentShare(RecentShare.MEMORY, AdmissionController.WORK_THAT_PROVES_LITTLE, now);
+        ended = new DecayingCount(DEMAND_MEMORY, now);
         sent = new DecayingCount(DEMAND_MEMORY, now);
     }
 
@@ -54,6 +63,23 @@ final class FlowAccount {
 
     double work(double mostOfEach, double mostOfEachOverdue) {
         return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEachOverdue);
+    }
+
+    void noteEnded(boolean isSlow, double work, long now) {
+        slow.add(isSlow, work, now);
+        ended.add(work, now);
+    }
+
+    /**
+     * All its gateways share what a hot object's holders can take, unless more ends than those could have run. A share can be less than
+     * one call, so a slow call goes on counting for a moment after its end.
+     */
+    boolean exceedsItsShareOfHolders(int cores, double horizon, double work, long now) {
+        double share = cores * HOLDERS / gateways;
+        double lately = ended.at(now);
+        boolean hasSpread = lately > SURELY_MORE * (share * (double) DEMAND_MEMORY.toNanos() / 1e9 + work);
+        double counted = inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slow.at(now) * lately;
+        return gateways > HOLDERS && !hasSpread && counted > horizon * share;
     }
 
     boolean isMostlyOverdue() {

@@ -117,9 +117,6 @@ class AdmissionSimulationTest {
 
     @ParameterizedTest
     @CsvSource({"12, 0.45", "100, 0.8"})
-    @ExpectedToFail(
-            issue = "A surge on a hot object that cannot spread queues for seconds",
-            with = "the longest mean wait")
     void theQueueOfASurgeOnThreeHoldersSettles(int nodes, double belowSeconds) {
         assertThatASurgeQueuesBriefly(nodes, true, belowSeconds);
     }

@@ -111,6 +111,9 @@ final class QueueingModel {
         int gateway = random.nextInt(nodes.size());
         Node node = nodes.get(gateway);
         node.admission.noteWaitForCore(Duration.ofNanos(node.backlog(false)));
+        if (source.flow().kind() == AdmissionFlow.Kind.HOT_OBJECT) {
+            node.admission.noteGateways(source.flow(), nodes.size());
+        }
         double sentAt = (double) now / 1e9;
         var call = new Object();
         if (node.admission.admit(source.flow(), source.cpu(), call)) {

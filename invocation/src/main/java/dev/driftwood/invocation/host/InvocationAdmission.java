@@ -7,6 +7,7 @@ import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.invocation.placement.HotObjects;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.map.KeyHash;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -101,7 +102,11 @@ public final class InvocationAdmission {
         }
         String name =
                 (isShared ? "shared " : "") + hotObject.orElse(send.getCode().getHash());
-        return send.toBuilder().setFlow(name.hashCode()).build();
+        Request classified = send.toBuilder().setFlow(name.hashCode()).build();
+        if (!isShared) {
+            controller.noteGateways(flowOf(classified), hotObjects.heat().gatewaysOf(KeyHash.of(name)));
+        }
+        return classified;
     }
 
     /**

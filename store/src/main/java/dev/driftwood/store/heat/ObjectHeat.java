@@ -86,6 +86,11 @@ public final class ObjectHeat {
         return counts == null ? 0 : inCluster(counts, nanoTime.getAsLong());
     }
 
+    /** How many nodes would open the object as often as the whole cluster does, if each were like this one. */
+    public double gatewaysOf(KeyHash key) {
+        return opensPerSecond(key) / Math.max(1, opensPerSecondHere(key));
+    }
+
     public boolean isHot(KeyHash key) {
         return opensPerSecond(key) >= HOT_OPENS_PER_SECOND;
     }
