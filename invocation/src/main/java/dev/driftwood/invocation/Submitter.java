@@ -63,6 +63,9 @@ record Submitter(
         var send =
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
         try (WaitingSends.Waiter waiter = sends.expect(send)) {
+            if (breaker.isOnlySlow(InvocationIds.homeOf(request.getId()))) {
+                send.noteSlowHome();
+            }
             boolean startsEarly = startsEarly(permit, send, wait);
             Deadline overdueAt =
                     Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));

@@ -66,6 +66,7 @@ public final class HomeClient {
     private final Budget largeEntries;
     private final RecordRetention retention;
     private final Function<KeyHash, ShardId> shardOf;
+    private final SlowHomes slowHomes;
     private final Map<ShardId, Stamp> stamps = new ConcurrentHashMap<>();
 
     HomeClient(GroupCalls groups) {
@@ -98,6 +99,11 @@ public final class HomeClient {
         this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
+        slowHomes = new SlowHomes(this, shardOf);
+    }
+
+    SlowHomes slowHomes() {
+        return slowHomes;
     }
 
     MonotonicClock clock() {
@@ -344,7 +350,7 @@ public final class HomeClient {
         }
     }
 
-    /** Has home make an entry now, for a Finish that waits for one. */
+    /** Has home make an entry now, for a Finish that waits for one, or to be timed. */
     void hurry(String id, Deadline deadline) throws HomeUnreachable {
         var _ = commit(InvocationIds.homeOf(id), Command.newBuilder().setHurry(true), deadline);
     }

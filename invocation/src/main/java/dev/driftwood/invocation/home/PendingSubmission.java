@@ -77,6 +77,7 @@ public final class PendingSubmission {
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile Count count = Count.NONE;
     private volatile boolean isRunAccountedFor;
+    private volatile boolean hasSlowHome;
     private volatile Duration timeToCount = Duration.ZERO;
 
     /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
@@ -93,6 +94,11 @@ public final class PendingSubmission {
 
     public Duration age() {
         return age.get();
+    }
+
+    /** Its home needs a slow disk. See {@link SlowHomes}. */
+    public void noteSlowHome() {
+        hasSlowHome = true;
     }
 
     /** Returns whether its function may start before it is accepted. */
@@ -252,6 +258,7 @@ public final class PendingSubmission {
             return false;
         }
         try {
+            homes.slowHomes().timeBefore(first, request.getId(), hasSlowHome, atAge(AcceptanceTimes.LATEST_PROPOSAL));
             if (age.get().compareTo(AcceptanceTimes.LATEST_PROPOSAL) >= 0) {
                 throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
             }

@@ -41,11 +41,18 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls can be accepted and then time out while commits take 5 s", with = "failed calls")
     void namedCallsThatCannotCommitInTimeAreSeldomAccepted() {
         Tally tally = SlowCommits.tally(5 * SEEDS, new Load(3, 0, Duration.ofSeconds(5)), true);
 
         assertThat(tally.failed()).as("failed calls of %s", tally).isLessThanOrEqualTo(25);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Calls can be accepted and then time out as commits begin to take seconds", with = "failed calls")
+    void noCallIsAcceptedInVainWhenCommitsBeginToTakeFourSeconds() {
+        Tally tally = SlowCommits.tally(SEEDS, new Load(3, 0, Duration.ofSeconds(4)), true);
+
+        assertThat(tally.failed()).as("failed calls of %s", tally).isLessThanOrEqualTo(5);
     }
 
     @Test
