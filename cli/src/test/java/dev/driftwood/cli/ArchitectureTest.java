@@ -85,9 +85,16 @@ class ArchitectureTest {
     @Test
     void theEffectHandlerKnowsNoFeatureThatWrapsIt() {
         for (String core : List.of("attempt", "commit", "placement")) {
-            for (String feature : List.of("rendition", "trigger", "notice")) {
+            for (String feature : List.of("rendition", "delivery", "trigger", "notice")) {
                 forbid(packageOf("invocation." + core), packageOf("invocation." + feature));
             }
+        }
+    }
+
+    @Test
+    void aHomeKnowsNeitherTriggersNorNotices() {
+        for (String feature : List.of("delivery", "trigger", "notice")) {
+            forbid("dev.driftwood.invocation.home", packageOf("invocation." + feature));
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.function.CatalogOnly;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
@@ -37,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 /** One home is healthy, and neither the map's group nor enough of the catalog's mirrors can be reached. */
 class ResendsWithoutTheCatalogTest implements GroupCalls {
-    private final HomeMachine machine = new HomeMachine();
+    private final HomeMachine machine = new HomeMachine(TriggerDeliveries::new);
     private final MemoryTable table = new MemoryTable();
     private final ApplyContext context = new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL);
     private final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, _ -> new ShardId(1));

@@ -5,13 +5,13 @@ import static dev.driftwood.invocation.home.InvocationDeadline.COMMANDS_OF_A_ROU
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.home.EarlyAnswers;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.TriggerDeliveries;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
@@ -318,7 +318,7 @@ record RunCommit(
         Ending failure = reason == WriteResult.Reason.OBJECT_DELETED
                 ? failed(
                         ending,
-                        TriggerDeliveries.OBJECT_DELETED,
+                        CommitLedger.OBJECT_DELETED,
                         name + " has been deleted, so nothing was written",
                         false)
                 : failed(ending, "write_rejected", "cannot write " + name + ": " + reason.message(), true);

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
@@ -59,14 +58,19 @@ import java.util.stream.Stream;
  *
  * No clock is part of this argument. It takes for granted that no shard forgets: {@link RevivalLedger} has the rules for a home that has.
  */
-final class CommitLedger {
+public final class CommitLedger {
+    /** The platform's code for an invocation whose writes were rejected because an object that it needs had been deleted. */
+    public static final String OBJECT_DELETED = "object_deleted";
+
     private static final Verdict DENIED = Verdict.getDefaultInstance();
 
     private final LedgerTable.Editor entries;
     private final Table table;
     private final ApplyContext context;
+    private final LedgerFeature feature;
 
-    CommitLedger(Table table, ApplyContext context) {
+    public CommitLedger(Table table, ApplyContext context, LedgerFeature feature) {
+        this.feature = feature;
         entries = new LedgerTable.Editor(table);
         this.table = table;
         this.context = context;
@@ -224,11 +228,9 @@ final class CommitLedger {
                 : Stream.of((key.getReport() == PlannedKey.Report.VERSION ? write : write.setSize(size)).build());
     }
 
-    Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
+    public Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
         Entry ended = entries.end(entry, ending, writes);
-        if (new TriggerDeliveries(table).end(entry, ended)) {
-            NoticeMachine.queue(table, ended);
-        }
+        feature.ended(entry, ended);
         return Verdict.newBuilder().setGranted(true).setEntry(ended).build();
     }
 

@@ -38,6 +38,12 @@ public class HomeMachine implements ReplicatedMachine {
     private static final byte LIMITED = (byte) 0xfe;
     private static final int LIMIT_BYTES = 1 + Integer.BYTES;
 
+    private final LedgerFeature.Factory features;
+
+    public HomeMachine(LedgerFeature.Factory features) {
+        this.features = features;
+    }
+
     @Override
     public MachineId id() {
         return ID;
@@ -50,7 +56,7 @@ public class HomeMachine implements ReplicatedMachine {
     }
 
     protected Verdict apply(Command command, Table state, ApplyContext context) {
-        return new InvocationLedger(state, context).apply(command);
+        return new InvocationLedger(state, context, features).apply(command);
     }
 
     /** Every other command ends an invocation that was accepted, or forgets one. */

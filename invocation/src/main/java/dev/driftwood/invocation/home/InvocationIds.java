@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.map.KeyHash;
 import java.util.HexFormat;
 
@@ -11,6 +12,8 @@ import java.util.HexFormat;
  * commit both. Any other id is hashed as if it were an object's name.
  */
 public final class InvocationIds {
+    public static final String EVENT_STEM = "event.";
+
     private static final int DIGITS = 16;
 
     private InvocationIds() {}
@@ -30,5 +33,13 @@ public final class InvocationIds {
 
     public static boolean isAtHome(String id, String object) {
         return homeOf(id).equals(KeyHash.of(object));
+    }
+
+    /** Stands for the event, whichever id its delivery has. */
+    public static String ofEvent(Origin origin) {
+        return routed(
+                EVENT_STEM + HexFormat.of().toHexDigits(origin.getSubscription()) + "."
+                        + (origin.getIsOfJob() ? 0 : origin.getVersion()),
+                origin.getObject());
     }
 }

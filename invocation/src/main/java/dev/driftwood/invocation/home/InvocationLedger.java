@@ -42,21 +42,19 @@ final class InvocationLedger {
 
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
-    private final TriggerDeliveries deliveries;
+    private final LedgerFeature feature;
     private final EarlyRuns earlyRuns;
     private final CommitLedger commits;
     private final RevivalLedger revivals;
-    private final LostDeliveries lostDeliveries;
     private final OlderFailures olderFailures;
 
-    InvocationLedger(Table table, ApplyContext context) {
+    InvocationLedger(Table table, ApplyContext context, LedgerFeature.Factory features) {
         this.context = context;
         entries = new LedgerTable.Editor(table);
-        deliveries = new TriggerDeliveries(table);
+        feature = features.in(table, context);
         earlyRuns = new EarlyRuns(table);
-        commits = new CommitLedger(table, context);
-        revivals = new RevivalLedger(table, context);
-        lostDeliveries = new LostDeliveries(table, context);
+        commits = new CommitLedger(table, context, feature);
+        revivals = new RevivalLedger(table, context, feature);
         olderFailures = new OlderFailures(table);
     }
 
@@ -139,11 +137,11 @@ final class InvocationLedger {
         if (known.isEmpty() && isStale(accept.getStamp())) {
             return Verdict.newBuilder().setIsStale(true).build();
         }
-        if (known.isEmpty() && !deliveries.begin(request)) {
+        if (known.isEmpty() && !feature.begin(request)) {
             return DENIED;
         }
         earlyRuns.forget(request.getId());
-        Entry entry = known.orElseGet(() -> lostDeliveries.endIfActedOn(entries.add(Entry.newBuilder()
+        Entry entry = known.orElseGet(() -> feature.accepted(entries.add(Entry.newBuilder()
                 .setSeries(entries.seriesIn(context))
                 .setRequest(request)
                 .setRequestDigest(RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments()))
@@ -227,7 +225,7 @@ final class InvocationLedger {
                     block.getBlocked().getV37FailedConditions());
             entries.update(entry.toBuilder()
                     .setBlocked(block.getBlocked().toBuilder().setV37FailedConditions(failedConditions)));
-            deliveries.park(entry);
+            feature.park(entry);
         });
         return DENIED;
     }
@@ -236,7 +234,7 @@ final class InvocationLedger {
         entries.enterPeriod(expire.getPeriod());
         long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
         boolean isMoreDue = entries.dropOldest(
-                entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE, lostDeliveries::renewIfAwaited);
+                entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE, feature::expired);
         return Verdict.newBuilder()
                 .setGranted(isMoreDue || olderFailures.indexSome())
                 .build();

@@ -291,7 +291,7 @@ public class LedgerTable {
         }
 
         /** After a revival, its id may name a later entry. */
-        void forget(Entry ended) {
+        public void forget(Entry ended) {
             table.delete(key(ENDED, ended.getSequence()));
             ByteString name = nameKey(ended.getRequest().getId());
             if (table.get(name).equals(Optional.of(number(ended.getSequence()))) || table.isCommandFromV40OrEarlier()) {
@@ -389,12 +389,12 @@ public class LedgerTable {
         return key(unfinished.hasV37Suspension() ? V37_SUSPENDED : ACTIVE, unfinished.getSequence());
     }
 
-    protected static ByteString key(char kind, long sequence) {
+    public static ByteString key(char kind, long sequence) {
         return ByteString.copyFrom(
                 ByteBuffer.allocate(9).put((byte) kind).putLong(sequence).flip());
     }
 
-    static ByteString number(long value) {
+    public static ByteString number(long value) {
         return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(value).flip());
     }
 }

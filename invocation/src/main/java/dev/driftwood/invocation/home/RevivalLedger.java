@@ -34,10 +34,10 @@ import java.util.stream.Stream;
  *       then says that it may have written.
  * </ol>
  *
- * {@link LostDeliveries} has the rules for a trigger's invocations.
+ * {@code LostDeliveries} has the rules for a trigger's invocations.
  */
-final class RevivalLedger {
-    static final Ending UNKNOWN_WRITES = Ending.newBuilder()
+public final class RevivalLedger {
+    public static final Ending UNKNOWN_WRITES = Ending.newBuilder()
             .setFault(LostWriteAudit.FAULT.toBuilder()
                     .setMayHaveUnlistedWrites(true)
                     .setMessage(
@@ -49,19 +49,21 @@ final class RevivalLedger {
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
     private final CommitLedger commits;
+    private final LedgerFeature feature;
 
-    RevivalLedger(Table table, ApplyContext context) {
+    RevivalLedger(Table table, ApplyContext context, LedgerFeature feature) {
+        this.feature = feature;
         this.table = table;
         this.context = context;
         entries = new LedgerTable.Editor(table);
-        commits = new CommitLedger(table, context);
+        commits = new CommitLedger(table, context, feature);
     }
 
     /** For the receipts of the entry's round. It is kept for each write, so it has only what a record cannot do without. */
     static ByteString labelOf(Entry planned) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
-                .setId(whole.hasOrigin() ? LostDeliveries.nameOfEvent(whole.getOrigin()) : whole.getId())
+                .setId(whole.hasOrigin() ? InvocationIds.ofEvent(whole.getOrigin()) : whole.getId())
                 .setSeed(whole.getSeed())
                 .setTimeMillis(whole.getTimeMillis())
                 .setAccount(whole.getAccount());
@@ -142,7 +144,7 @@ final class RevivalLedger {
         if (isSurveying(revival)) {
             end.getMissingReceipts()
                     .getSubscriptionsList()
-                    .forEach(new LostDeliveries(table, context)::noteMissingReceipts);
+                    .forEach(feature::noteMissingReceipts);
             entries.keepSurveyFloor();
             long firstSeries = InvocationNumber.firstSeriesSince(RecoveryEpoch.of(context.index()));
             List<Long> doubtful = entries.unfinished()
@@ -196,13 +198,13 @@ final class RevivalLedger {
         Ending ending = loss.getKeysCount() == 0 ? ended.getEnding() : LostWriteAudit.withWritesLost(ended.getEnding());
         Entry amended = entries.amend(ended, ending, List.copyOf(left.values()));
         if (!table.isCommandFromV44OrEarlier()) {
-            new TriggerDeliveries(table).amend(ended, amended);
+            feature.amend(ended, amended);
         }
         return amended;
     }
 
     /** Whether only its result has been lost. */
-    static boolean hasAllItsWrites(Entry ended) {
+    public static boolean hasAllItsWrites(Entry ended) {
         return ended.getWritesMade() > 0 && ended.getWritesMade() == ended.getWritesCount();
     }
 

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.FormatVersion;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Entry;
@@ -25,7 +26,7 @@ class InvocationLedgerTest {
 
     private final MemoryTable table = new MemoryTable();
     private final InvocationLedger ledger =
-            new InvocationLedger(table, new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL));
+            new InvocationLedger(table, new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL), TriggerDeliveries::new);
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {
@@ -115,7 +116,7 @@ class InvocationLedgerTest {
         var revived = new InvocationLedger(
                 new MemoryTable(),
                 new ApplyContext(
-                        new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL));
+                        new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL), TriggerDeliveries::new);
         var accept = Command.newBuilder()
                 .setAccept(Command.Accept.newBuilder()
                         .setRequest(Request.newBuilder().setId("next")))
@@ -200,7 +201,7 @@ class InvocationLedgerTest {
     private static InvocationLedger revivedFrom(MemoryTable survivor) {
         long index = new RecoveryEpoch(0).next(0).firstIndex();
         return new InvocationLedger(
-                survivor, new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL));
+                survivor, new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL), TriggerDeliveries::new);
     }
 
     private static boolean isAcceptedBy(InvocationLedger home, String id) {

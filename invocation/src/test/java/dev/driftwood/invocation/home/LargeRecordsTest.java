@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
@@ -42,7 +43,7 @@ class LargeRecordsTest implements GroupCalls {
                     .setEnding(Ending.newBuilder().setResult("x".repeat(RESULT_BYTES))))
             .build();
 
-    private final HomeMachine machine = new HomeMachine();
+    private final HomeMachine machine = new HomeMachine(TriggerDeliveries::new);
     private final MachineRegistry machines = new MachineRegistry();
     private final RocksMemoryBudget memory = new RocksMemoryBudget(32 << 20, System::nanoTime);
     private final Budget budget = new Budget("functions", 32 << 20);

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cluster.balance.InitialLayout;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.ApplyContext;
@@ -72,7 +73,7 @@ public final class MemoryHome implements GroupCalls, Replica {
         Runnable event = delay;
         delay = () -> {};
         event.run();
-        return new HomeMachine().apply(command, table, CONTEXT);
+        return new HomeMachine(TriggerDeliveries::new).apply(command, table, CONTEXT);
     }
 
     @Override
@@ -102,6 +103,6 @@ public final class MemoryHome implements GroupCalls, Replica {
 
     @Override
     public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
-        return new HomeMachine().query(query, table, CONTEXT);
+        return new HomeMachine(TriggerDeliveries::new).query(query, table, CONTEXT);
     }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.InlineEncoder;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -291,7 +292,7 @@ class PendingSubmissionTest {
     }
 
     private final class Home implements GroupCalls {
-        private final HomeMachine machine = new HomeMachine();
+        private final HomeMachine machine = new HomeMachine(TriggerDeliveries::new);
         private final MemoryTable table = new MemoryTable();
         private final ApplyContext context = new ApplyContext(new ShardId(1), 0, SimulatedShards.ROSTER, HashRange.ALL);
         private final List<ByteString> proposals = new ArrayList<>();

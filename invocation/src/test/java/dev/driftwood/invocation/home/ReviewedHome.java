@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
@@ -77,12 +78,12 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
     public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied {
         index++;
-        return new HomeMachine().apply(command, table, context());
+        return new HomeMachine(TriggerDeliveries::new).apply(command, table, context());
     }
 
     @Override
     public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
-        return new HomeMachine().query(query, table, context());
+        return new HomeMachine(TriggerDeliveries::new).query(query, table, context());
     }
 
     @Override

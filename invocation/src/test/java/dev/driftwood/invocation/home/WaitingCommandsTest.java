@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
@@ -53,6 +54,6 @@ class WaitingCommandsTest {
     }
 
     private static boolean mayWait(Command.Builder command) {
-        return new HomeMachine().mayWaitForCompany(command.build().toByteString());
+        return new HomeMachine(TriggerDeliveries::new).mayWaitForCompany(command.build().toByteString());
     }
 }

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
@@ -67,7 +68,7 @@ final class ShardTables {
         }
     }
 
-    private final HomeMachine homeMachine = new HomeMachine();
+    private final HomeMachine homeMachine = new HomeMachine(TriggerDeliveries::new);
     private final ObjectMachine objectMachine = new ObjectMachine(new ObjectHeat(() -> 0));
     private final Map<ShardId, Shard> shards = new LinkedHashMap<>();
     private final Map<String, KeyHash> watched = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home.v37;
 
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -9,6 +10,10 @@ import dev.driftwood.replication.Table;
 
 /** A home that also applies the commands of format V37. */
 public final class V37HomeMachine extends HomeMachine {
+    public V37HomeMachine() {
+        super(TriggerDeliveries::new);
+    }
+
     @Override
     protected Verdict apply(Command command, Table table, ApplyContext context) {
         if (V37Ledger.KINDS.contains(command.getKindCase())) {

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.home.v37;
 
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.home.TriggerDeliveries;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
@@ -62,7 +62,7 @@ final class V37Ledger {
         this.table = table;
         this.context = context;
         entries = new V37Table(table);
-        deliveries = new TriggerDeliveries(table);
+        deliveries = new TriggerDeliveries(table, context);
     }
 
     Verdict apply(Command command) {

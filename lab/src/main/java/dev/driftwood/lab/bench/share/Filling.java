@@ -1,6 +1,7 @@
 package dev.driftwood.lab.bench.share;
 
 import com.google.protobuf.MessageLite;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
@@ -63,7 +64,7 @@ public final class Filling implements AutoCloseable {
 
     private static final long MEMORY_BYTES = 1 << 30;
     private static final int COMMANDS_PER_ENTRY = 256;
-    private static final ReplicatedMachine HOME = new HomeMachine();
+    private static final ReplicatedMachine HOME = new HomeMachine(TriggerDeliveries::new);
     private static final ReplicatedMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
 
     private final Holdings holdings;

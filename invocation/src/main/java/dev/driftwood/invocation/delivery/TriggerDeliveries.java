@@ -1,18 +1,24 @@
-package dev.driftwood.invocation.home;
+package dev.driftwood.invocation.delivery;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.driftwood.invocation.home.CommitLedger;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.LedgerFeature;
+import dev.driftwood.invocation.home.RevivalLedger;
+import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 
 /**
- * Ties a triggered invocation to the event that it delivers, within the {@link InvocationLedger}'s commands.
+ * Ties a triggered invocation to the event that it delivers, within the ledger's commands, and queues the notice of its last outcome.
  *
  * <h2>Why a trigger acts on each version exactly once</h2>
  *
@@ -28,12 +34,9 @@ import dev.driftwood.store.wire.Event;
  *
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
  */
-public final class TriggerDeliveries {
-    /** The platform's code for an invocation whose writes were rejected because its event's object had been deleted. */
-    public static final String OBJECT_DELETED = "object_deleted";
-
+public final class TriggerDeliveries implements LedgerFeature {
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
-    static final int MAX_RETRIES = 6;
+    private static final int MAX_RETRIES = 6;
 
     private static final int MAX_MESSAGE_CHARACTERS = 512;
 
@@ -41,13 +44,37 @@ public final class TriggerDeliveries {
     private static final int MAX_WRITES_BYTES = 96 << 10;
 
     private final Table homes;
+    private final LostDeliveries lost;
 
-    public TriggerDeliveries(Table homes) {
+    public TriggerDeliveries(Table homes, ApplyContext context) {
         this.homes = homes;
+        lost = new LostDeliveries(homes, context, this);
     }
 
-    /** Whether a request that home does not know may be accepted. If it is a trigger's, it then has to be. */
-    boolean begin(Request request) {
+    @Override
+    public Entry accepted(Entry entry) {
+        return lost.endIfActedOn(entry);
+    }
+
+    @Override
+    public void ended(Entry unfinished, Entry ended) {
+        if (end(unfinished, ended)) {
+            NoticeMachine.queue(homes, ended);
+        }
+    }
+
+    @Override
+    public void expired(Entry entry) {
+        lost.renewIfAwaited(entry);
+    }
+
+    @Override
+    public void noteMissingReceipts(long subscription) {
+        lost.noteMissingReceipts(subscription);
+    }
+
+    @Override
+    public boolean begin(Request request) {
         Origin origin = request.getOrigin();
         return !request.hasOrigin()
                 || (InvocationIds.isAtHome(request.getId(), origin.getObject())
@@ -59,7 +86,8 @@ public final class TriggerDeliveries {
                                         origin.getVersion()));
     }
 
-    /** The invocation waits for a shard, so its trigger may begin another in its place. */
+    /** Its trigger may begin another invocation in its place. */
+    @Override
     public void park(Entry unfinished) {
         if (unfinished.getRequest().hasOrigin()) {
             Origin origin = unfinished.getRequest().getOrigin();
@@ -80,7 +108,7 @@ public final class TriggerDeliveries {
             return true;
         }
         Fault fault = ended.getEnding().getFault();
-        if (!fault.getOfFunction() && fault.getCode().equals(OBJECT_DELETED)) {
+        if (!fault.getOfFunction() && fault.getCode().equals(CommitLedger.OBJECT_DELETED)) {
             outbox.skip(subscription, serial);
             return true;
         }
@@ -105,7 +133,8 @@ public final class TriggerDeliveries {
     }
 
     /** If the invocation had completed an event, and has now lost writes, that event is listed among the failed ones. */
-    void amend(Entry before, Entry amended) {
+    @Override
+    public void amend(Entry before, Entry amended) {
         if (before.getRequest().hasOrigin() && completesItsEvent(before) && !completesItsEvent(amended)) {
             Origin origin = before.getRequest().getOrigin();
             Event event = Event.newBuilder()

@@ -1,5 +1,10 @@
-package dev.driftwood.invocation.home;
+package dev.driftwood.invocation.delivery;
 
+import dev.driftwood.invocation.home.CommitLedger;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.LedgerFeature;
+import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.home.RevivalLedger;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.ApplyContext;
@@ -25,25 +30,19 @@ import java.util.regex.Pattern;
  * </ol>
  */
 final class LostDeliveries {
-    private static final String STEM = "event.";
-    private static final Pattern NAME = Pattern.compile(Pattern.quote(STEM) + "(\\p{XDigit}{16})\\.");
+    private static final Pattern NAME = Pattern.compile(Pattern.quote(InvocationIds.EVENT_STEM) + "(\\p{XDigit}{16})\\.");
     private static final char MISSING_RECEIPTS = 'd';
 
     private final Table table;
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
+    private final CommitLedger commits;
 
-    LostDeliveries(Table table, ApplyContext context) {
+    LostDeliveries(Table table, ApplyContext context, LedgerFeature feature) {
+        commits = new CommitLedger(table, context, feature);
         this.table = table;
         this.context = context;
         entries = new LedgerTable.Editor(table);
-    }
-
-    static String nameOfEvent(Origin origin) {
-        return InvocationIds.routed(
-                STEM + HexFormat.of().toHexDigits(origin.getSubscription()) + "."
-                        + (origin.getIsOfJob() ? 0 : origin.getVersion()),
-                origin.getObject());
     }
 
     void noteMissingReceipts(long subscription) {
@@ -56,8 +55,7 @@ final class LostDeliveries {
             return accepted;
         }
         Origin origin = accepted.getRequest().getOrigin();
-        var commits = new CommitLedger(table, context);
-        Optional<Entry> lost = entries.named(nameOfEvent(origin)).filter(LostDeliveries::hasWritesFromReceipts);
+        Optional<Entry> lost = entries.named(InvocationIds.ofEvent(origin)).filter(LostDeliveries::hasWritesFromReceipts);
         if (lost.isPresent()) {
             entries.forget(lost.get());
             Entry heir = accepted.toBuilder()
