@@ -272,7 +272,8 @@ public final class AdmissionController {
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
-        if (kind == Kind.HOT_OBJECT && (own.isMostlyOverdue() || own.exceedsItsShareOfHolders(cores, horizon, work, now))) {
+        if (kind == Kind.HOT_OBJECT
+                && (own.isMostlyOverdue() || own.exceedsItsShareOfHolders(cores, horizon, work, now))) {
             // Its holders are full, which no pace of this node shows.
             return false;
         }

@@ -316,11 +316,7 @@ record RunCommit(
 
     private CommitOutcome afterRejection(ObjectName name, WriteResult.Reason reason) throws HomeUnreachable {
         Ending failure = reason == WriteResult.Reason.OBJECT_DELETED
-                ? failed(
-                        ending,
-                        CommitLedger.OBJECT_DELETED,
-                        name + " has been deleted, so nothing was written",
-                        false)
+                ? failed(ending, CommitLedger.OBJECT_DELETED, name + " has been deleted, so nothing was written", false)
                 : failed(ending, "write_rejected", "cannot write " + name + ": " + reason.message(), true);
         return HomeSteps.conclusionOf(
                 steps.end(attempt, Command.End.newBuilder().setEnding(failure).build()));

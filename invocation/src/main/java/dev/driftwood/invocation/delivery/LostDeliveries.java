@@ -30,7 +30,8 @@ import java.util.regex.Pattern;
  * </ol>
  */
 final class LostDeliveries {
-    private static final Pattern NAME = Pattern.compile(Pattern.quote(InvocationIds.EVENT_STEM) + "(\\p{XDigit}{16})\\.");
+    private static final Pattern NAME =
+            Pattern.compile(Pattern.quote(InvocationIds.EVENT_STEM) + "(\\p{XDigit}{16})\\.");
     private static final char MISSING_RECEIPTS = 'd';
 
     private final Table table;
@@ -55,7 +56,8 @@ final class LostDeliveries {
             return accepted;
         }
         Origin origin = accepted.getRequest().getOrigin();
-        Optional<Entry> lost = entries.named(InvocationIds.ofEvent(origin)).filter(LostDeliveries::hasWritesFromReceipts);
+        Optional<Entry> lost =
+                entries.named(InvocationIds.ofEvent(origin)).filter(LostDeliveries::hasWritesFromReceipts);
         if (lost.isPresent()) {
             entries.forget(lost.get());
             Entry heir = accepted.toBuilder()

@@ -142,9 +142,7 @@ public final class RevivalLedger {
     Verdict endSurvey(Command end) {
         int revival = end.getEndSurvey();
         if (isSurveying(revival)) {
-            end.getMissingReceipts()
-                    .getSubscriptionsList()
-                    .forEach(feature::noteMissingReceipts);
+            end.getMissingReceipts().getSubscriptionsList().forEach(feature::noteMissingReceipts);
             entries.keepSurveyFloor();
             long firstSeries = InvocationNumber.firstSeriesSince(RecoveryEpoch.of(context.index()));
             List<Long> doubtful = entries.unfinished()

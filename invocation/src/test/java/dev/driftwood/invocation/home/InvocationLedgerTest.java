@@ -25,8 +25,10 @@ class InvocationLedgerTest {
     private static final long PERIODS_KEPT = RecordRetention.DEFAULT.periodsKept();
 
     private final MemoryTable table = new MemoryTable();
-    private final InvocationLedger ledger =
-            new InvocationLedger(table, new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL), TriggerDeliveries::new);
+    private final InvocationLedger ledger = new InvocationLedger(
+            table,
+            new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL),
+            TriggerDeliveries::new);
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {
@@ -116,7 +118,8 @@ class InvocationLedgerTest {
         var revived = new InvocationLedger(
                 new MemoryTable(),
                 new ApplyContext(
-                        new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL), TriggerDeliveries::new);
+                        new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL),
+                TriggerDeliveries::new);
         var accept = Command.newBuilder()
                 .setAccept(Command.Accept.newBuilder()
                         .setRequest(Request.newBuilder().setId("next")))
@@ -201,7 +204,9 @@ class InvocationLedgerTest {
     private static InvocationLedger revivedFrom(MemoryTable survivor) {
         long index = new RecoveryEpoch(0).next(0).firstIndex();
         return new InvocationLedger(
-                survivor, new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL), TriggerDeliveries::new);
+                survivor,
+                new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL),
+                TriggerDeliveries::new);
     }
 
     private static boolean isAcceptedBy(InvocationLedger home, String id) {

@@ -54,6 +54,7 @@ class WaitingCommandsTest {
     }
 
     private static boolean mayWait(Command.Builder command) {
-        return new HomeMachine(TriggerDeliveries::new).mayWaitForCompany(command.build().toByteString());
+        return new HomeMachine(TriggerDeliveries::new)
+                .mayWaitForCompany(command.build().toByteString());
     }
 }

@@ -48,7 +48,9 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls can be accepted and then time out as commits begin to take seconds", with = "failed calls")
+    @ExpectedToFail(
+            issue = "Calls can be accepted and then time out as commits begin to take seconds",
+            with = "failed calls")
     void noCallIsAcceptedInVainWhenCommitsBeginToTakeFourSeconds() {
         Tally tally = SlowCommits.tally(SEEDS, new Load(3, 0, Duration.ofSeconds(4)), true);
 

@@ -1,0 +1,23 @@
+# The gateways of a hot object share what its holders can take
+
+> Bug, [load](areas/load.md).
+
+## The problem
+
+A surge that can run only on its three holders [queued 2 s among 12 modelled gateways, and 11 s among 100](3623-gateways-shared-a-full-cluster-unevenly.md). Each gateway admitted its own cores' worth before any call was overdue.
+No key is locked there, so the cause was in admission.
+
+## The options
+
+The longest mean wait of a half second, from 5 s after the surge begins. The test allows 0.45 and 0.8 s.
+
+| Rule for a hot flow | 12 gateways | 100 | Why not |
+|---|---|---|---|
+| No more than ended in the last 250 ms, once a call has waited | 0.45 | 2.1 | The first calls alone are a queue of 7 s. And cold nodes would take one call at a time |
+| A small first window | Not run | | It would refuse ten sizes of one photo on an idle cluster |
+| Its share of three holders' bound, and whatever has ended quickly | 0.49 | 0.85 | One call at each gateway is already too many |
+| The same, less what has ended slowly | 0.29 to 0.53 | 0.45 to 0.88 | A surge that does spread swung by more than twice |
+| **Its share, in which a slow call counts for a moment after its end. No limit once more ends than the holders could run** | **0.23** | **0.68** | |
+
+A gateway knows its share from `ObjectHeat`: the rate that holders report, over its own. With three gateways or fewer nothing changes. The model was given the true number of gateways, where a node has that estimate.
+The weight of an ended call, 0.75, was chosen on the same two cases: 0.5 gave 0.83 s, and 1 swung. It was not measured on real nodes.
