@@ -19,5 +19,5 @@ The longest mean wait of a half second, from 5 s after the surge begins. The tes
 | The same, less what has ended slowly | 0.29 to 0.53 | 0.45 to 0.88 | A surge that does spread swung by more than twice |
 | **Its share, in which a slow call counts for a moment after its end. No limit once more ends than the holders could run** | **0.23** | **0.68** | |
 
-A gateway knows its share from `ObjectHeat`: the rate that holders report, over its own. With three gateways or fewer nothing changes. The model was given the true number of gateways, where a node has that estimate.
+A gateway knows its share from `ObjectHeat`: the rate that holders report, over its own, and at most the number of members. With three gateways or fewer nothing changes. The model was given the true number of gateways, where a node has that estimate.
 The weight of an ended call, 0.75, was chosen on the same two cases: 0.5 gave 0.83 s, and 1 swung. It was not measured on real nodes.

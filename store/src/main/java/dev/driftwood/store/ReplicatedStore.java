@@ -90,7 +90,7 @@ import java.util.function.LongSupplier;
 /** One node's part in the store. Construct it before the groups start, and {@link #start} it after. */
 public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
-    private final ObjectHeat heat = new ObjectHeat(System::nanoTime);
+    private final ObjectHeat heat;
     private final long cacheBytes;
     private final BufferPool pool;
     private final ShardClient shards;
@@ -124,6 +124,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
             Groups groups,
             MeterRegistry meters)
             throws IOException {
+        heat = new ObjectHeat(System::nanoTime, () -> maps.current().members().size());
         cacheBytes = settings.cacheBytes();
         long sixteenth = settings.memoryBytes() / 16;
         pool = new BufferPool(

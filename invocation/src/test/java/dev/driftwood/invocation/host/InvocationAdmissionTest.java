@@ -23,7 +23,8 @@ class InvocationAdmissionTest {
     private long now;
     private int sends;
     private Duration ownQueue = Duration.ZERO;
-    private final ObjectHeat heat = new ObjectHeat(() -> now);
+    private int members = 1;
+    private final ObjectHeat heat = new ObjectHeat(() -> now, () -> members);
     private final InvocationAdmission admission = new InvocationAdmission(
             new AdmissionController(2, () -> Duration.ZERO, () -> now),
             _ -> ownQueue,
@@ -92,6 +93,16 @@ class InvocationAdmissionTest {
 
         assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral"))).hasSizeBetween(10, 40);
         assertThat(IntStream.range(0, 10).filter(_ -> admits("photos/any"))).hasSize(10);
+    }
+
+    @Test
+    void amongManyGatewaysEachTakesOnlyItsShareOfASurge() {
+        members = 100;
+        learn(1);
+        heat.noteOpened("photos/viral");
+        heat.noteReported("photos/viral", 400);
+
+        assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral"))).hasSizeBetween(1, 2);
     }
 
     @Test

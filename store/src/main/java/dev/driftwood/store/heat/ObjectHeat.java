@@ -7,6 +7,7 @@ import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -32,6 +33,7 @@ public final class ObjectHeat {
     private static final int MAX_OBJECTS = 4096;
 
     private final LongSupplier nanoTime;
+    private final IntSupplier members;
     private final Cache<KeyHash, Counts> objects = Caffeine.newBuilder()
             .maximumSize(MAX_OBJECTS)
             .executor(Runnable::run)
@@ -42,7 +44,13 @@ public final class ObjectHeat {
 
     private record Report(double perSecond, long atNanos) {}
 
+    /** For a node that is alone. */
     public ObjectHeat(LongSupplier nanoTime) {
+        this(nanoTime, () -> 1);
+    }
+
+    public ObjectHeat(LongSupplier nanoTime, IntSupplier members) {
+        this.members = members;
         this.nanoTime = nanoTime;
     }
 
@@ -88,7 +96,7 @@ public final class ObjectHeat {
 
     /** How many nodes would open the object as often as the whole cluster does, if each were like this one. */
     public double gatewaysOf(KeyHash key) {
-        return opensPerSecond(key) / Math.max(1, opensPerSecondHere(key));
+        return Math.min(members.getAsInt(), opensPerSecond(key) / Math.max(1, opensPerSecondHere(key)));
     }
 
     public boolean isHot(KeyHash key) {
