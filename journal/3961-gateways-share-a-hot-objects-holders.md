@@ -17,7 +17,9 @@ The longest mean wait of a half second, from 5 s after the surge begins. The tes
 | A small first window | Not run | | It would refuse ten sizes of one photo on an idle cluster |
 | Its share of three holders' bound, and whatever has ended quickly | 0.49 | 0.85 | One call at each gateway is already too many |
 | The same, less what has ended slowly | 0.29 to 0.53 | 0.45 to 0.88 | A surge that does spread swung by more than twice |
-| **Its share, in which a slow call counts for a moment after its end. No limit once more ends than the holders could run** | **0.23** | **0.68** | |
+| Its share, in which a slow call counts for a moment after its end. No limit once more ends than the holders could run | 0.23 | 0.68 | It refused up to 38% of a surge that could spread, and that fitted |
+| The same, and a share grows while calls end quickly | 0.23 | 1.25 | A few gateways took the others' shares, and passed that for spreading |
+| **The same, but only a node whose own cores queue believes that** | **0.23** | **0.69** | |
 
 A gateway knows its share from `ObjectHeat`: the rate that holders report, over its own, and at most the number of members. With three gateways or fewer nothing changes. The model was given the true number of gateways, where a node has that estimate.
-The weight of an ended call, 0.75, was chosen on the same two cases: 0.5 gave 0.83 s, and 1 swung. It was not measured on real nodes.
+The weight of an ended call, 0.75, was chosen on the same two cases, under the fifth rule: 0.5 gave 0.83 s, and 1 swung. A surge that spreads is 99.6% on time or more from its third second, among 12 to 600 gateways. A light load is admitted before this rule is asked. It was not measured on real nodes.

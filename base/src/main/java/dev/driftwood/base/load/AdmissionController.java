@@ -273,7 +273,9 @@ public final class AdmissionController {
             return ownWork < Math.max(bound, horizon * cores);
         }
         if (kind == Kind.HOT_OBJECT
-                && (own.isMostlyOverdue() || own.exceedsItsShareOfHolders(cores, horizon, work, now))) {
+                && (own.isMostlyOverdue()
+                        || own.exceedsItsShareOfHolders(
+                                cores, horizon, queuedAtCores.at(now) > SHARE_BY_CHANCE, now))) {
             // Its holders are full, which no pace of this node shows.
             return false;
         }

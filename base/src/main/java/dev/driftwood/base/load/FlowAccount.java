@@ -12,6 +12,9 @@ final class FlowAccount {
 
     private static final int HOLDERS = 3;
     private static final double SURELY_MORE = 2;
+    private static final double MEMORY_SECONDS = (double) DEMAND_MEMORY.toNanos() / 1e9;
+    private static final double EARNED_BY_A_QUICK_CALL = 2;
+    private static final double QUICK_FOR_EACH_SLOW = 10;
     private static final double SHARE_AFTER_THE_END = 0.75;
 
     /** Some of the flow's requests. */
@@ -35,7 +38,8 @@ final class FlowAccount {
     final Tally stuck = new Tally();
     final RecentShare slow;
     private final DecayingCount sent;
-    private final DecayingCount ended;
+    private final DecayingCount endedQuickly;
+    private final DecayingCount endedSlowly;
 
     /** How many nodes like this one send it. */
     double gateways = 1;
@@ -46,7 +50,8 @@ final class FlowAccount {
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
         slow = new RecentShare(RecentShare.MEMORY, AdmissionController.WORK_THAT_PROVES_LITTLE, now);
-        ended = new DecayingCount(DEMAND_MEMORY, now);
+        endedQuickly = new DecayingCount(DEMAND_MEMORY, now);
+        endedSlowly = new DecayingCount(DEMAND_MEMORY, now);
         sent = new DecayingCount(DEMAND_MEMORY, now);
     }
 
@@ -67,19 +72,24 @@ final class FlowAccount {
 
     void noteEnded(boolean isSlow, double work, long now) {
         slow.add(isSlow, work, now);
-        ended.add(work, now);
+        (isSlow ? endedSlowly : endedQuickly).add(work, now);
     }
 
     /**
-     * All its gateways share what a hot object's holders can take, unless more ends than those could have run. A share can be less than
-     * one call, so a slow call goes on counting for a moment after its end.
+     * All its gateways share what a hot object's holders can take, and a share grows while calls end quickly. It can be less than one
+     * call, so a slow call goes on counting for a moment after its end.
+     *
+     * @param areCoresQueued if so, and more ends than the holders could run, it has spread as far as this node
      */
-    boolean exceedsItsShareOfHolders(int cores, double horizon, double work, long now) {
+    boolean exceedsItsShareOfHolders(int cores, double horizon, boolean areCoresQueued, long now) {
         double share = cores * HOLDERS / gateways;
-        double lately = ended.at(now);
-        boolean hasSpread = lately > SURELY_MORE * (share * (double) DEMAND_MEMORY.toNanos() / 1e9 + work);
-        double counted = inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slow.at(now) * lately;
-        return gateways > HOLDERS && !hasSpread && counted > horizon * share;
+        double quickly = endedQuickly.at(now);
+        double slowly = endedSlowly.at(now);
+        if (gateways <= HOLDERS || (areCoresQueued && quickly + slowly > SURELY_MORE * share * MEMORY_SECONDS)) {
+            return false;
+        }
+        double earned = quickly > QUICK_FOR_EACH_SLOW * slowly ? EARNED_BY_A_QUICK_CALL * quickly : 0;
+        return inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slowly > horizon * share + earned;
     }
 
     boolean isMostlyOverdue() {

@@ -102,7 +102,9 @@ class InvocationAdmissionTest {
         heat.noteOpened("photos/viral");
         heat.noteReported("photos/viral", 400);
 
-        assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral"))).hasSizeBetween(1, 2);
+        assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral")))
+                .as("no more than any light load gets")
+                .hasSizeBetween(1, 10);
     }
 
     @Test
