@@ -8,8 +8,6 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.invocation.wire.WorkflowStep;
-import dev.driftwood.invocation.workflow.Steps;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
@@ -36,10 +34,10 @@ import java.util.stream.Stream;
  *       then says that it may have written.
  * </ol>
  *
- * {@link LostDeliveries} has the rules for a trigger's invocations.
+ * {@code LostDeliveries} has the rules for a trigger's invocations.
  */
-final class RevivalLedger {
-    static final Ending UNKNOWN_WRITES = Ending.newBuilder()
+public final class RevivalLedger {
+    public static final Ending UNKNOWN_WRITES = Ending.newBuilder()
             .setFault(LostWriteAudit.FAULT.toBuilder()
                     .setMayHaveUnlistedWrites(true)
                     .setMessage(
@@ -51,19 +49,21 @@ final class RevivalLedger {
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
     private final CommitLedger commits;
+    private final LedgerFeature feature;
 
-    RevivalLedger(Table table, ApplyContext context) {
+    RevivalLedger(Table table, ApplyContext context, LedgerFeature feature) {
+        this.feature = feature;
         this.table = table;
         this.context = context;
         entries = new LedgerTable.Editor(table);
-        commits = new CommitLedger(table, context);
+        commits = new CommitLedger(table, context, feature);
     }
 
     /** For the receipts of the entry's round. It is kept for each write, so it has only what a record cannot do without. */
     static ByteString labelOf(Entry planned) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
-                .setId(nameOfWork(whole))
+                .setId(whole.hasOrigin() ? InvocationIds.ofEvent(whole.getOrigin()) : whole.getId())
                 .setSeed(whole.getSeed())
                 .setTimeMillis(whole.getTimeMillis())
                 .setAccount(whole.getAccount());
@@ -79,15 +79,6 @@ final class RevivalLedger {
                 .setWritesMade(planned.getRound().getKeysCount())
                 .build()
                 .toByteString();
-    }
-
-    /** What must not be begun again once the request has written. */
-    private static String nameOfWork(Request request) {
-        WorkflowStep step = request.getStep();
-        if (request.hasOrigin() || step.hasOrigin()) {
-            return LostDeliveries.nameOfEvent(request.hasOrigin() ? request.getOrigin() : step.getOrigin());
-        }
-        return request.hasStep() ? Steps.idOf(Steps.startOf(step.getWorkflow())) : request.getId();
     }
 
     /** Whether the command has to wait for the survey. An open round may be aborted, since the survey waits for its rows. */
@@ -151,9 +142,7 @@ final class RevivalLedger {
     Verdict endSurvey(Command end) {
         int revival = end.getEndSurvey();
         if (isSurveying(revival)) {
-            end.getMissingReceipts()
-                    .getSubscriptionsList()
-                    .forEach(new LostDeliveries(table, context)::noteMissingReceipts);
+            end.getMissingReceipts().getSubscriptionsList().forEach(feature::noteMissingReceipts);
             entries.keepSurveyFloor();
             long firstSeries = InvocationNumber.firstSeriesSince(RecoveryEpoch.of(context.index()));
             List<Long> doubtful = entries.unfinished()
@@ -207,13 +196,13 @@ final class RevivalLedger {
         Ending ending = loss.getKeysCount() == 0 ? ended.getEnding() : LostWriteAudit.withWritesLost(ended.getEnding());
         Entry amended = entries.amend(ended, ending, List.copyOf(left.values()));
         if (!table.isCommandFromV44OrEarlier()) {
-            new TriggerDeliveries(table).amend(ended, amended);
+            feature.amend(ended, amended);
         }
         return amended;
     }
 
     /** Whether only its result has been lost. */
-    static boolean hasAllItsWrites(Entry ended) {
+    public static boolean hasAllItsWrites(Entry ended) {
         return ended.getWritesMade() > 0 && ended.getWritesMade() == ended.getWritesCount();
     }
 
