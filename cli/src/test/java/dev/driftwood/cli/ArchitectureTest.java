@@ -85,7 +85,7 @@ class ArchitectureTest {
     @Test
     void theEffectHandlerKnowsNoFeatureThatWrapsIt() {
         for (String core : List.of("attempt", "commit", "placement")) {
-            for (String feature : List.of("rendition", "delivery", "trigger", "notice")) {
+            for (String feature : List.of("rendition", "delivery", "trigger", "notice", "workflow")) {
                 forbid(packageOf("invocation." + core), packageOf("invocation." + feature));
             }
         }
@@ -93,7 +93,7 @@ class ArchitectureTest {
 
     @Test
     void aHomeKnowsNeitherTriggersNorNotices() {
-        for (String feature : List.of("delivery", "trigger", "notice")) {
+        for (String feature : List.of("delivery", "trigger", "notice", "workflow")) {
             forbid("dev.driftwood.invocation.home", packageOf("invocation." + feature));
         }
     }

@@ -34,7 +34,7 @@ import dev.driftwood.store.wire.Event;
  *
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
  */
-public final class TriggerDeliveries implements LedgerFeature {
+public class TriggerDeliveries implements LedgerFeature {
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     private static final int MAX_RETRIES = 6;
 

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.memory.CompilerMemory;
+import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.store.catalog.Catalog;
@@ -70,7 +71,10 @@ public final class FunctionService implements AutoCloseable {
         functions = new Functions(
                 new Deployment.Services(catalog, registry, preparer, nativeBuilds, modules, starters, compilerMemory));
         collector = new CodeCollector(
-                catalog, codeStore, fence -> homes.modulesInUse(cluster.maps().current(), fence), System::nanoTime);
+                catalog,
+                codeStore,
+                fence -> homes.modulesInUse(cluster.maps().current(), fence, WorkflowMachine.ID),
+                System::nanoTime);
         leadsTheMap = () ->
                 cluster.groups().replica(GroupId.MAP).filter(Replica::isLeader).isPresent();
         registerMetrics(metrics, compilerMemory);

@@ -229,8 +229,10 @@ public final class CommitLedger {
     }
 
     public Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
-        Entry ended = entries.end(entry, ending, writes);
-        feature.ended(entry, ended);
+        Entry ended = entries.end(
+                entry, ending.hasWait() ? ending.toBuilder().clearWait().build() : ending, writes);
+        feature.ended(
+                entry, ending.hasWait() ? ended.toBuilder().setEnding(ending).build() : ended);
         return Verdict.newBuilder().setGranted(true).setEntry(ended).build();
     }
 

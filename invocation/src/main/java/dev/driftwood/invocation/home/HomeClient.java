@@ -19,7 +19,6 @@ import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
@@ -193,8 +192,9 @@ public final class HomeClient {
      *
      * @param fence names a fence that each home sets before it answers, unless it has. From then on it accepts no command
      *     that was made before
+     * @param others machines that may take a module over from an invocation that has been accepted, and answer the same query
      */
-    public Set<String> modulesInUse(ClusterMap map, long fence) throws HomeUnreachable {
+    public Set<String> modulesInUse(ClusterMap map, long fence, MachineId... others) throws HomeUnreachable {
         Set<String> hashes = new HashSet<>();
         long last = Long.MAX_VALUE;
         do {
@@ -204,14 +204,16 @@ public final class HomeClient {
                 commit(first, Command.newBuilder().setFence(fence), Deadline.after(clock, CENSUS_PATIENCE));
                 answer = modulesInUseAt(first, HomeMachine.ID);
             }
-            // A workflow takes a module over from a step that was accepted before the fence.
-            ModulesInUse ofWorkflows = modulesInUseAt(first, WorkflowMachine.ID);
+
             hashes.addAll(answer.getHashesList());
-            hashes.addAll(ofWorkflows.getHashesList());
+
             // A shard that has never split does not know its range, but then the map does.
-            last = Math.min(
-                    Math.min(answer.getLastKeyHash(), ofWorkflows.getLastKeyHash()),
-                    map.rangeAround(first).last());
+            last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
+            for (MachineId other : others) {
+                ModulesInUse more = modulesInUseAt(first, other);
+                hashes.addAll(more.getHashesList());
+                last = Math.min(last, more.getLastKeyHash());
+            }
         } while (last < Long.MAX_VALUE);
         return hashes;
     }

@@ -14,6 +14,9 @@ import java.util.HexFormat;
 public final class InvocationIds {
     public static final String EVENT_STEM = "event.";
 
+    /** The name of a workflow's first step. */
+    public static final String START = "start";
+
     private static final int DIGITS = 16;
 
     private InvocationIds() {}
@@ -31,7 +34,12 @@ public final class InvocationIds {
         return routed(unique, KeyHash.of(object));
     }
 
-    public static String routed(String unique, KeyHash home) {
+    /** The id of a workflow's step, which has the workflow's home. */
+    public static String ofStep(String workflow, String step) {
+        return routed(workflow + ".step." + step, homeOf(workflow));
+    }
+
+    private static String routed(String unique, KeyHash home) {
         return unique + "@" + HexFormat.of().toHexDigits(home.value());
     }
 

@@ -8,6 +8,7 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
@@ -63,7 +64,7 @@ public final class RevivalLedger {
     static ByteString labelOf(Entry planned) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
-                .setId(whole.hasOrigin() ? InvocationIds.ofEvent(whole.getOrigin()) : whole.getId())
+                .setId(nameOfWork(whole))
                 .setSeed(whole.getSeed())
                 .setTimeMillis(whole.getTimeMillis())
                 .setAccount(whole.getAccount());
@@ -79,6 +80,15 @@ public final class RevivalLedger {
                 .setWritesMade(planned.getRound().getKeysCount())
                 .build()
                 .toByteString();
+    }
+
+    /** What must not be begun again once the request has written. */
+    private static String nameOfWork(Request request) {
+        WorkflowStep step = request.getStep();
+        if (request.hasOrigin() || step.hasOrigin()) {
+            return InvocationIds.ofEvent(request.hasOrigin() ? request.getOrigin() : step.getOrigin());
+        }
+        return request.hasStep() ? InvocationIds.ofStep(step.getWorkflow(), InvocationIds.START) : request.getId();
     }
 
     /** Whether the command has to wait for the survey. An open round may be aborted, since the survey waits for its rows. */

@@ -23,8 +23,8 @@ public final class Steps {
 
     /** The id of its invocation. */
     public static String idOf(WorkflowStep step) {
-        String name = isStart(step) ? "start" : memberOf(step) + "." + step.getTurn();
-        return InvocationIds.routed(step.getWorkflow() + ".step." + name, homeOf(step));
+        return InvocationIds.ofStep(
+                step.getWorkflow(), isStart(step) ? InvocationIds.START : memberOf(step) + "." + step.getTurn());
     }
 
     /** The step that the request is, with its instance. */

@@ -209,15 +209,12 @@ public final class WorkflowDispatcher {
     }
 
     private Progress forget(WorkflowStep root) {
-        WorkflowCommand.Forget.Builder forget = WorkflowCommand.Forget.newBuilder();
-        while (workflows
-                        .propose(root, WorkflowCommand.newBuilder().setForget(forget))
-                        .orElse(null)
-                instanceof WorkflowReport left) {
-            if (left.hasStateToDelete()) {
-                deleter.accept(Steps.stateOf(
-                        root.toBuilder().setMember(left.getStateToDelete()).build()));
-                forget.setDeletedState(left.getStateToDelete());
+        WorkflowCommand.Builder command = WorkflowCommand.newBuilder().setForget(WorkflowCommand.Forget.getDefaultInstance());
+        for (Optional<WorkflowReport> left = workflows.propose(root, command); left.isPresent(); left = workflows.propose(root, command)) {
+            if (left.get().hasStateToDelete()) {
+                int member = left.get().getStateToDelete();
+                deleter.accept(Steps.stateOf(root.toBuilder().setMember(member).build()));
+                command.getForgetBuilder().setDeletedState(member);
             }
         }
         return Progress.DONE;

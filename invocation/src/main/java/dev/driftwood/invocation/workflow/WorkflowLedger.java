@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.workflow;
 
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.TriggerDeliveries;
-import dev.driftwood.invocation.notice.NoticeMachine;
+import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
@@ -47,7 +47,7 @@ import java.util.Optional;
  *
  * The {@link WorkflowDispatcher} only proposes, so it may crash, lag or have a rival. Clocks decide only when.
  */
-public final class WorkflowLedger {
+final class WorkflowLedger {
     static final Fault CANCELLED = Fault.newBuilder()
             .setCode("cancelled")
             .setMessage("the workflow was cancelled")
@@ -56,39 +56,26 @@ public final class WorkflowLedger {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
     private static final int FORGOTTEN_AT_ONCE = 256;
 
-    private final Table shard;
+    private final int revival;
+    private final TriggerDeliveries deliveries;
     private final WorkflowTable.Editor rows;
     private final String id;
     private final Workflow.Builder workflow;
 
     /** @param shard the table of any of the shard's machines */
-    WorkflowLedger(Table shard, String id) {
-        this.shard = shard;
+    WorkflowLedger(Table shard, ApplyContext context, String id) {
         this.id = id;
+        revival = RecoveryEpoch.of(context.index()).revival();
+        deliveries = new TriggerDeliveries(shard, context);
         rows = new WorkflowTable.Editor(shard.of(WorkflowMachine.ID));
         workflow = rows.workflow(id).orElse(Workflow.getDefaultInstance()).toBuilder();
     }
 
-    /** Whether a request that home does not know may be accepted. If it is, call {@link #begin}. */
-    public static boolean awaits(Table shard, ApplyContext context, Request request) {
-        if (!request.hasStep()) {
-            return true;
-        }
-        var ledger = new WorkflowLedger(shard, request.getStep().getWorkflow());
-        return Steps.isStart(request.getStep())
-                ? !ledger.workflow.hasRequest()
-                : ledger.awaiting(request.getStep()).isPresent() && ledger.workflow.getRevival() == revivalOf(context);
-    }
-
-    public static void begin(Table shard, ApplyContext context, Request request) {
-        if (request.hasStep()) {
-            new WorkflowLedger(shard, request.getStep().getWorkflow()).begin(request, revivalOf(context));
-        }
-    }
-
-    /** Call it in the command that ends a step. */
-    public static void end(Table shard, Entry unfinished, Ending ending) {
-        new WorkflowLedger(shard, unfinished.getRequest().getStep().getWorkflow()).end(unfinished, ending);
+    /** Whether a step that home does not know may be accepted. If it is, call {@link #begin}. */
+    boolean awaits(WorkflowStep step) {
+        return Steps.isStart(step)
+                ? !workflow.hasRequest()
+                : awaiting(step).isPresent() && workflow.getRevival() == revival;
     }
 
     WorkflowReport apply(WorkflowCommand command) {
@@ -133,11 +120,7 @@ public final class WorkflowLedger {
                         && workflow.getIsCancelled() == step.getIsCancelled());
     }
 
-    private static int revivalOf(ApplyContext context) {
-        return RecoveryEpoch.of(context.index()).revival();
-    }
-
-    private void begin(Request request, int revival) {
+    void begin(Request request) {
         WorkflowMember.Builder member;
         if (Steps.isStart(request.getStep())) {
             rows.add(workflow.setRevival(revival)
@@ -153,13 +136,13 @@ public final class WorkflowLedger {
         rows.save(member.setPhase(Phase.RUNNING));
     }
 
-    private void end(Entry unfinished, Ending ending) {
+    void end(Entry unfinished, Ending ending) {
         Request request = unfinished.getRequest();
         WorkflowStep step = request.getStep();
         long now = request.getTimeMillis() + Math.max(unfinished.getAgeMillis(), ending.getElapsedMicros() / 1000);
         WorkflowMember.Builder member = endTurn(member(step.getMember()));
         workflow.setCpuMicros(workflow.getCpuMicros() + ending.getCpuMicros());
-        new TriggerDeliveries(shard).park(unfinished);
+        deliveries.park(unfinished);
         if (!ending.hasFault()) {
             member.setSteps(member.getSteps() + 1).clearFailures().setHasState(ending.hasWait());
         } else if (isWorthRepeating(ending.getFault())) {
@@ -182,7 +165,7 @@ public final class WorkflowLedger {
         return !fault.getCode().isEmpty()
                 && !fault.getOfFunction()
                 && !fault.getCode().equals(Outbox.WRITES_LOST)
-                && !fault.getCode().equals(TriggerDeliveries.OBJECT_DELETED);
+                && !fault.getCode().equals(CommitLedger.OBJECT_DELETED);
     }
 
     private void suspend(WorkflowMember.Builder member, Ending ending, long now) {
@@ -280,12 +263,11 @@ public final class WorkflowLedger {
                 .setRequest(request.toBuilder().setSeed(request.getSeed() + root.getTurn()))
                 .setAttempts(1)
                 .setEnding(root.getEnding());
-        NoticeMachine.queue(shard, whole.build());
         if (whole.getEnding().hasFault()) {
             // Earlier steps have written, so only a person may have its event sent again.
             whole.getEndingBuilder().getFaultBuilder().setMayHaveUnlistedWrites(true);
         }
-        var _ = new TriggerDeliveries(shard).end(whole.build(), whole.build());
+        deliveries.ended(whole.build(), whole.build());
     }
 
     private void wake(WorkflowMember member, long now) {

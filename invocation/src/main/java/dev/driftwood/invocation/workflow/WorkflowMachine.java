@@ -29,7 +29,7 @@ public final class WorkflowMachine implements ReplicatedMachine {
             new WorkflowTable.Editor(table.of(ID)).dropStrays(context.range());
             return ByteString.EMPTY;
         }
-        return new WorkflowLedger(table, command.getTarget().getWorkflow())
+        return new WorkflowLedger(table, context, command.getTarget().getWorkflow())
                 .apply(command)
                 .toByteString();
     }

@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.workflow.WorkflowMachine;
+import dev.driftwood.invocation.workflow.WorkflowSteps;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MachineId;
@@ -69,7 +69,7 @@ final class ShardTables {
         }
     }
 
-    private final HomeMachine homeMachine = new HomeMachine(TriggerDeliveries::new);
+    private final HomeMachine homeMachine = new HomeMachine(WorkflowSteps::new);
     private final ObjectMachine objectMachine = new ObjectMachine(new ObjectHeat(() -> 0));
     private final Map<ShardId, Shard> shards = new LinkedHashMap<>();
     private final Map<String, KeyHash> watched = new LinkedHashMap<>();

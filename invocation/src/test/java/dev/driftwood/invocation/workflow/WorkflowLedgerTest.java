@@ -30,6 +30,7 @@ class WorkflowLedgerTest {
     private static final Ending TIMES_OUT = failure("timed_out", false);
 
     private final MemoryTable shard = new MemoryTable();
+    private final WorkflowSteps steps = new WorkflowSteps(shard, AT_FIRST);
     private final WorkflowTable rows = new WorkflowTable(shard.of(WorkflowMachine.ID));
 
     @Test
@@ -73,8 +74,7 @@ class WorkflowLedgerTest {
     void aRevivedHomeAcceptsNoStepOfAnEarlierWorkflow() {
         step(0, calls("", 0));
 
-        assertThat(WorkflowLedger.awaits(
-                        shard, contextAt(RecoveryEpoch.ofRevival(1).firstIndex()), next(0)))
+        assertThat(new WorkflowSteps(shard, contextAt(RecoveryEpoch.ofRevival(1).firstIndex())).begin(next(0)))
                 .isFalse();
     }
 
@@ -84,8 +84,8 @@ class WorkflowLedgerTest {
         Request early = next(0);
         apply(WorkflowCommand.newBuilder().setCancel(true));
 
-        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, early)).isFalse();
-        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, next(0))).isTrue();
+        assertThat(steps.begin(early)).isFalse();
+        assertThat(steps.begin(next(0))).isTrue();
     }
 
     @Test
@@ -125,10 +125,12 @@ class WorkflowLedgerTest {
 
     private void step(int member, Ending ending) {
         Request request = next(member);
-        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, request)).isTrue();
-        WorkflowLedger.begin(shard, AT_FIRST, request);
-        assertThat(WorkflowLedger.awaits(shard, AT_FIRST, request)).isFalse();
-        WorkflowLedger.end(shard, Entry.newBuilder().setRequest(request).build(), ending);
+        assertThat(steps.begin(request)).isTrue();
+
+        assertThat(steps.begin(request)).isFalse();
+        steps.ended(
+                Entry.newBuilder().setRequest(request).build(),
+                Entry.newBuilder().setEnding(ending).build());
     }
 
     private Request next(int number) {
@@ -141,7 +143,7 @@ class WorkflowLedgerTest {
     }
 
     private void apply(WorkflowCommand.Builder command) {
-        var _ = new WorkflowLedger(shard, ID)
+        var _ = new WorkflowLedger(shard, AT_FIRST, ID)
                 .apply(command.setTarget(next(0).getStep()).build());
     }
 

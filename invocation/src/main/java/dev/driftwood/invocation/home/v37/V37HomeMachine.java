@@ -1,17 +1,17 @@
 package dev.driftwood.invocation.home.v37;
 
-import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.workflow.WorkflowSteps;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
 
 /** A home that also applies the commands of format V37. */
 public final class V37HomeMachine extends HomeMachine {
     public V37HomeMachine() {
-        super(TriggerDeliveries::new);
+        super(WorkflowSteps::new);
     }
 
     @Override
