@@ -44,16 +44,20 @@ public class TriggerDeliveries implements LedgerFeature {
     private static final int MAX_WRITES_BYTES = 96 << 10;
 
     private final Table homes;
-    private final LostDeliveries lost;
+    private final ApplyContext context;
 
     public TriggerDeliveries(Table homes, ApplyContext context) {
         this.homes = homes;
-        lost = new LostDeliveries(homes, context, this);
+        this.context = context;
+    }
+
+    private LostDeliveries lost() {
+        return new LostDeliveries(homes, context, this);
     }
 
     @Override
     public Entry accepted(Entry entry) {
-        return lost.endIfActedOn(entry);
+        return lost().endIfActedOn(entry);
     }
 
     @Override
@@ -65,12 +69,12 @@ public class TriggerDeliveries implements LedgerFeature {
 
     @Override
     public void expired(Entry entry) {
-        lost.renewIfAwaited(entry);
+        lost().renewIfAwaited(entry);
     }
 
     @Override
     public void noteMissingReceipts(long subscription) {
-        lost.noteMissingReceipts(subscription);
+        lost().noteMissingReceipts(subscription);
     }
 
     @Override

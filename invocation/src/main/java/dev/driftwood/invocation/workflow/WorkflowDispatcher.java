@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -209,8 +210,11 @@ public final class WorkflowDispatcher {
     }
 
     private Progress forget(WorkflowStep root) {
-        WorkflowCommand.Builder command = WorkflowCommand.newBuilder().setForget(WorkflowCommand.Forget.getDefaultInstance());
-        for (Optional<WorkflowReport> left = workflows.propose(root, command); left.isPresent(); left = workflows.propose(root, command)) {
+        WorkflowCommand.Builder command =
+                WorkflowCommand.newBuilder().setForget(WorkflowCommand.Forget.getDefaultInstance());
+        for (Optional<WorkflowReport> left = workflows.propose(root, command);
+                left.isPresent();
+                left = workflows.propose(root, command)) {
             if (left.get().hasStateToDelete()) {
                 int member = left.get().getStateToDelete();
                 deleter.accept(Steps.stateOf(root.toBuilder().setMember(member).build()));

@@ -21,6 +21,8 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.wire.WorkflowStep;
+import dev.driftwood.invocation.workflow.Steps;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.RecoveryEpoch;
@@ -162,6 +164,31 @@ class RevivedShardsTest {
         } catch (Killed _) {
             cluster.beforeEachEntry(_ -> {});
         }
+    }
+
+    @Test
+    void aWorkflowThatItsHomeHasLostIsNotStartedAgainIfALaterStepWrote() throws Exception {
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        WorkflowStep start = Steps.startOf(id);
+        Request first =
+                Request.newBuilder().setId(Steps.idOf(start)).setStep(start).build();
+        Entry accepted = cluster.homes
+                .accept(first, FirstStep.getDefaultInstance(), stamp.build())
+                .getEntry();
+        Command.Builder checkpoint = Command.newBuilder();
+        checkpoint.getEndBuilder().getEndingBuilder().getWaitBuilder();
+        var _ = cluster.homes.propose(InvocationNumber.of(accepted), checkpoint);
+        request.setStep(start.toBuilder().setTurn(1));
+        id = Steps.idOf(request.getStep());
+        send(Way.ONE_KEY, "first");
+        assertThat(written("first")).hasSize(1);
+
+        revival.run();
+        survey();
+
+        Verdict resent = cluster.homes.accept(
+                first.toBuilder().setSeed(-1).build(), FirstStep.getDefaultInstance(), stamp.build());
+        assertThat(resent.getEntry().getEnding().getFault().getCode()).isEqualTo("writes_lost");
     }
 
     @Test
