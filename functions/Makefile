@@ -18,7 +18,7 @@ FUNCTIONS := $(basename $(notdir $(wildcard shipped/*.c)))
 PROGRAMS := bzip2 lua
 
 # The functions of a family share their code: see entry/main.c.
-FAMILIES := thumbnail+contact_sheet+probe transcode+preview+stream
+FAMILIES := thumbnail+contact_sheet+probe transcode+preview+stream+convert
 family = $(or $(strip $(foreach names,$(FAMILIES),$(if $(filter $1,$(subst +, ,$(names))),$(subst +, ,$(names))))),$1)
 family_codecs = $(foreach member,$(call family,$1),$(CODECS_$(member)))
 
@@ -26,6 +26,7 @@ family_codecs = $(foreach member,$(call family,$1),$(CODECS_$(member)))
 # would take for Opus's own of the same names.
 READING_PICTURES := jxl tiff jpeg spng z webp gif lcms2 ffmpeg dav1d
 CODECS_contact_sheet := $(READING_PICTURES)
+CODECS_convert := jpeg openh264 ffmpeg dav1d
 CODECS_probe := jxl tiff jpeg spng z webp gif lcms2 ffmpeg
 CODECS_preview := jpeg spng z webp openh264 ffmpeg dav1d
 CODECS_sample := z

@@ -15,6 +15,26 @@ export interface Invocation {
   trace: { effect: string; key: string; node: string; placement: "local" | "ship" | "pull"; continuation_bytes: number }[];
 }
 
+/** A workflow, as a node last told of it. Whatever its end, it keeps what its steps have committed. */
+export interface Workflow {
+  id: string;
+  function: string;
+  state: "running" | "succeeded" | "failed" | "cancelled";
+  /** Its own committed steps. The next two count the children of its children too. */
+  steps: number;
+  children: number;
+  children_ended: number;
+  cancelling: boolean;
+  /** When its sleep ends. */
+  wakes: string | null;
+  result: string | null;
+  log: string | null;
+  error: { code: string; message: string } | null;
+  arguments: unknown;
+  started: string;
+  ended: string | null;
+}
+
 export class DriftwoodClient {
   /**
    * timeoutMs is how long each call goes on resending and waiting. Calls in the background give way to all others.
@@ -31,6 +51,18 @@ export class DriftwoodClient {
   wait(id: string): Promise<Invocation>;
   /** Resolves to undefined if it has not been accepted, or its record has expired. */
   find(id: string): Promise<Invocation | undefined>;
+
+  /** Resolves as soon as it is accepted. Starts with one id are one workflow. It gives way to other calls, unless it is in the foreground. */
+  startWorkflow(name: string, args?: object, options?: { id?: string; foreground?: boolean }): Promise<Workflow>;
+  findWorkflow(id: string): Promise<Workflow | undefined>;
+  /** Resolves when it has ended, however long that takes. timeoutMs bounds only each look at it. */
+  waitForWorkflow(id: string, onProgress?: (workflow: Workflow) => void): Promise<Workflow>;
+  /** The workflow may still be cancelling when this resolves. */
+  cancelWorkflow(id: string): Promise<Workflow>;
+  /** Resumes a failed workflow from its last checkpoint. */
+  retryWorkflow(id: string): Promise<Workflow>;
+  /** The newest first. For the following page, pass `next` as `after`. */
+  listWorkflows(filter?: { state?: Workflow["state"]; function?: string; limit?: number; after?: string | null }): Promise<{ workflows: Workflow[]; next: string | null }>;
 }
 
 export class RenditionSigner {

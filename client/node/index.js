@@ -22,6 +22,7 @@ const OUTPUTS_REMEMBERED = 1024;
 /** What both a header and a path carry unchanged. Any other id could reach the cluster as a different one. */
 const ID = /^(?! |\.\.?$)[ -~]{1,256}(?<! )$/;
 const JSON_KINDS = ["Object", "Array", "String", "Number", "Boolean", "Null", "Undefined"];
+const RECORDS_STATES = ["succeeded", "failed", "pending", "running", "cancelled"];
 const NEVER_SENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 
 /** None of this call's sends was accepted, and none will ever run. The status is 0 if no node could be reached. */
@@ -93,24 +94,67 @@ export class DriftwoodClient {
   }
 
   async find(id) {
-    return this.#find(id, new RetrySchedule(this.#timeoutMs));
+    return this.#get(invocationPath(id), new RetrySchedule(this.#timeoutMs));
   }
 
-  async #send(name, args, id, preference, retries) {
+  async startWorkflow(name, args = {}, { id = randomUUID(), foreground = false } = {}) {
+    return this.#send(name, args, id, foreground ? "foreground" : "respond-async", new RetrySchedule(this.#timeoutMs), "workflows");
+  }
+
+  /** @param {string} id */
+  async findWorkflow(id) {
+    return this.#get(workflowPath(id), new RetrySchedule(this.#timeoutMs));
+  }
+
+  /**
+   * @param {string} id
+   * @param {(workflow: import("./index.d.ts").Workflow) => void} [onProgress]
+   */
+  async waitForWorkflow(id, onProgress = () => {}) {
+    for (const looks = new RetrySchedule(Infinity); ; await looks.pause()) {
+      const found = await this.#getAccepted(id, workflowPath(id), new RetrySchedule(this.#timeoutMs));
+      if (found.state !== "running") return found;
+      onProgress(found);
+    }
+  }
+
+  /** @param {string} id */
+  async cancelWorkflow(id) {
+    return this.#change(id, workflowPath(id), { method: "DELETE" }, new RetrySchedule(this.#timeoutMs));
+  }
+
+  /** @param {string} id */
+  async retryWorkflow(id) {
+    return this.#change(id, `${workflowPath(id)}/retry`, { method: "POST" }, new RetrySchedule(this.#timeoutMs));
+  }
+
+  /** @param {Record<string, string | number | null | undefined>} [filter] */
+  async listWorkflows(filter = {}) {
+    const query = Object.entries(filter).flatMap(([name, value]) => (value ? [`${escape(name)}=${escape(value)}`] : []));
+    const page = await this.#get(`/v1/workflows?${query.join("&")}`, new RetrySchedule(this.#timeoutMs));
+    if (!page) throw new RefusedError(404, "not_found", "this cluster has no workflows");
+    return page;
+  }
+
+  async #send(name, args, id, preference, retries, kind = "invocations") {
     if (typeof id !== "string" || !ID.test(id)) {
       throw new TypeError("an id is 1 to 256 printable ASCII characters, with no blank at either end, and is not . or ..");
     }
-    const path = `/v1/functions/${escape(name)}/invocations`;
     const headers = { ...this.#notify, "Idempotency-Key": id, Prefer: this.#background ? `${preference}, background` : preference };
-    const request = { method: "POST", body: jsonText(args), headers };
+    return this.#change(id, `/v1/functions/${escape(name)}/${kind}`, { method: "POST", body: jsonText(args), headers }, retries);
+  }
+
+  /** Resends a request that is safe to repeat until it has a record for an answer. Only one that creates has headers. */
+  async #change(id, path, request, retries) {
+    const { headers } = request;
     let mayBeAccepted = false;
     for (let node = this.#firstHeardNode(retries); ; node++) {
       const reply = await this.#exchange(node, path, request, retries);
       if (reply.record) return reply.record;
       // The id names another request, so none of these sends was accepted.
-      if (reply.refusal.status === 409) throw reply.refusal;
+      if (reply.refusal.status === 409 && headers) throw reply.refusal;
       mayBeAccepted ||= reply.isInDoubt;
-      headers.Prefer = headers.Prefer.replace(", first-send", "");
+      if (headers) headers.Prefer = headers.Prefer.replace(", first-send", "");
       if (!isWorthRetrying(reply.refusal) || !(await retries.pause(reply.retryAfterMs))) {
         throw mayBeAccepted ? new OutcomeUnknownError(id, reply.refusal.message) : reply.refusal;
       }
@@ -119,18 +163,23 @@ export class DriftwoodClient {
 
   async #wait(id, retries) {
     do {
-      const found = await this.#find(id, retries).catch((refusal) => {
-        throw new OutcomeUnknownError(id, refusal.message);
-      });
-      if (!found) throw new OutcomeUnknownError(id, "the cluster has no record of it");
+      const found = await this.#getAccepted(id, invocationPath(id), retries);
       if (found.state !== "pending") return found;
     } while (await retries.pause());
     throw new OutcomeUnknownError(id, "it was accepted, and has not ended yet");
   }
 
-  async #find(id, retries) {
+  async #getAccepted(id, path, retries) {
+    const found = await this.#get(path, retries).catch((refusal) => {
+      throw new OutcomeUnknownError(id, refusal.message);
+    });
+    if (!found) throw new OutcomeUnknownError(id, "the cluster has no record of it");
+    return found;
+  }
+
+  async #get(path, retries) {
     for (let node = this.#firstHeardNode(retries); ; node++) {
-      const reply = await this.#exchange(node, `/v1/invocations/${escape(id)}`, {}, retries);
+      const reply = await this.#exchange(node, path, {}, retries);
       if (reply.record || reply.refusal.status === 404) return reply.record;
       if (!isWorthRetrying(reply.refusal) || !(await retries.pause())) throw reply.refusal;
     }
@@ -167,7 +216,7 @@ export class DriftwoodClient {
       const response = await fetch(url, { ...request, headers, signal: leaving.signal, redirect: "error" });
       const body = await response.json();
       watch.heard();
-      if (["succeeded", "failed", "pending"].includes(body.state)) return { record: body };
+      if (RECORDS_STATES.includes(body.state) || body.workflows) return { record: body };
       if (typeof body.error?.code !== "string") throw new Error(`it answered ${response.status}, but is no node`);
       return {
         refusal: new RefusedError(response.status, body.error.code, body.error.message),
@@ -272,6 +321,9 @@ class RetrySchedule {
     return Math.max(0, Math.min(ms, Math.ceil(this.#endsAt - performance.now())));
   }
 }
+
+const invocationPath = (id) => `/v1/invocations/${escape(id)}`;
+const workflowPath = (id) => `/v1/workflows/${escape(id)}`;
 
 function isWorthRetrying({ status }) {
   return status === 0 || status === 429 || status >= 500;

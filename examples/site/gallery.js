@@ -2,7 +2,7 @@
 import { DeleteObjectCommand, HeadObjectCommand, ListObjectsV2Command } from "@aws-sdk/client-s3";
 import { DriftwoodClient, RenditionSigner } from "driftwood-client";
 import { Cluster } from "./cluster.js";
-import { bucketOf, CLIPS, isClip, PHOTOS, SIDES, SIZES, tileKey } from "./layout.js";
+import { bucketOf, CLIPS, downloadKey, isClip, PHOTOS, SIDES, SIZES, tileKey } from "./layout.js";
 import { Uploads } from "./uploads.js";
 
 const PAGE_ITEMS = 60;
@@ -33,13 +33,7 @@ export class Gallery {
   async progress(upload) {
     const { id, code } = await this.uploads.sort(upload);
     if (!id) return { state: code ? "failed" : "waiting", code };
-    const lastTile = new HeadObjectCommand({ Bucket: SIZES, Key: tileKey(SIDES.at(-1), id) });
-    try {
-      await this.#cluster.s3(this.#site.webKey, lastTile);
-      return { state: "ready", item: await this.#item(id) };
-    } catch (error) {
-      if (error.name !== "NotFound") throw error;
-    }
+    if (await this.#isMade(tileKey(SIDES.at(-1), id))) return { state: "ready", item: await this.#item(id) };
     const failure = (await this.#recentFailures()).find(({ object }) => object.endsWith(`/${id}`));
     if (!failure) return { state: "waiting" };
     if (failure.error.code === "bad_media") {
@@ -60,7 +54,16 @@ export class Gallery {
   /** The invocation's id comes from the item's, so asking again gets the recorded answer and runs nothing. */
   async facts(id) {
     const probed = await this.#client.invoke("probe", { source: `${bucketOf(id)}/${id}` }, `probe-${id}`);
-    return probed.state === "succeeded" ? JSON.parse(probed.result) : {};
+    const download = isClip(id) && (await this.#isMade(downloadKey(id))) ? `/${SIZES}/${downloadKey(id)}` : undefined;
+    return { ...(probed.state === "succeeded" ? JSON.parse(probed.result) : {}), download };
+  }
+
+  /** @param {string} Key */
+  #isMade(Key) {
+    return this.#cluster.s3(this.#site.webKey, new HeadObjectCommand({ Bucket: SIZES, Key })).then(
+      () => true,
+      (error) => (error.name === "NotFound" ? false : Promise.reject(error)),
+    );
   }
 
   /** The tiles were made by a trigger. The views are rendition URLs, each of which is computed when it is first fetched. */

@@ -16,3 +16,4 @@ export const SIDES = [240, 480, 720];
 export const isClip = (id) => id.endsWith("-clip");
 export const bucketOf = (id) => (isClip(id) ? CLIPS : PHOTOS);
 export const tileKey = (side, id) => `${side}/${id}.webp`;
+export const downloadKey = (id) => `mp4/${id}.mp4`;

@@ -5,7 +5,7 @@
 import { readFile, writeFile } from "node:fs/promises";
 import { CreateBucketCommand, PutBucketCorsCommand, PutBucketPolicyCommand } from "@aws-sdk/client-s3";
 import { Cluster } from "./cluster.js";
-import { CLIPS, PHOTOS, SIDES, SIZES, tileKey, UPLOADS } from "./layout.js";
+import { CLIPS, downloadKey, PHOTOS, SIDES, SIZES, tileKey, UPLOADS } from "./layout.js";
 
 const [clusterFile, siteFile, origin] = process.argv.slice(2);
 const owner = JSON.parse(await readFile(clusterFile, "utf8"));
@@ -44,13 +44,13 @@ const webKey = await keptOrNew(saved.webKey, {
 // A trigger can do no more than the key that made it.
 const triggerKey = await keptOrNew(saved.triggerKey, {
   name: "gallery-triggers",
-  read: [PHOTOS, CLIPS],
+  read: [PHOTOS, CLIPS, SIZES],
   write: [PHOTOS, SIZES],
-  invoke: ["thumbnail", "preview"],
+  invoke: ["thumbnail", "preview", "stream", "convert"],
 });
 await writeFile(siteFile, JSON.stringify({ nodes, origin, webKey, triggerKey }, null, 2), { mode: 0o600 });
 
-// Each trigger is named after its bucket. The second feeds the first.
+// Each trigger is named after its bucket. The second feeds the first. The last two may take minutes, so they start workflows.
 await Promise.all([
   cluster.api(triggerKey, "PUT", `/v1/triggers/${PHOTOS}`, {
     prefix: PHOTOS,
@@ -65,5 +65,17 @@ await Promise.all([
     prefix: CLIPS,
     function: "preview",
     arguments: { source: "{object}", output: `${PHOTOS}/{key}`, max_side: 1600, format: "jpeg", skip_dark: true },
+  }),
+  cluster.api(triggerKey, "PUT", `/v1/triggers/${CLIPS}-segments`, {
+    prefix: CLIPS,
+    function: "stream",
+    workflow: true,
+    arguments: { source: "{object}", ahead: true },
+  }),
+  cluster.api(triggerKey, "PUT", `/v1/triggers/${CLIPS}-mp4`, {
+    prefix: CLIPS,
+    function: "convert",
+    workflow: true,
+    arguments: { source: "{object}", output: `${SIZES}/${downloadKey("{key}")}`, max_side: 1280, lufs: -16 },
   }),
 ]);

@@ -1,12 +1,13 @@
 // Serves a clip as HLS, with a storyboard. Each playlist, segment and sheet is a rendition, and is made when it is first asked for.
+// As a workflow, it asks for all the segments before any viewer does.
 
 #include <driftwood.h>
 #include <strings.h>
 
-#include "clip/broadcast.h"
-#include "clip/descriptions.h"
 #include "io/arguments.h"
+#include "io/children.h"
 #include "io/output.h"
+#include "io/text.h"
 #include "video/bit_rates.h"
 #include "video/copying.h"
 #include "video/movie.h"
@@ -14,6 +15,8 @@
 #include "video/storyboard.h"
 
 enum { USUAL_TILE_SIDE = 160, MAX_TILE_SIDE = 480, TILE_QUALITY = 75, ABSENT = -1 };
+
+static const int64_t MAX_VERSION = INT64_C(1) << 53;
 
 typedef struct {
   int max_side, variant;
@@ -79,32 +82,75 @@ static const format *choose_format(void) {
   dw_fail("bad_arguments", "the argument \"format\" must be m3u8, ts, vtt or jpeg");
 }
 
-int main(void) {
-  DW_ALLOW_ARGS("source", "output", "format", "max_side", "variant", "aligned", "segment", "sheet", "version", "live_state_kib");
-  const char *source = key_argument("source");
+// A rendition is named by its arguments as written, so these are in the order and the form that a link's take.
+static void open_segment(const char *source) {
+  buffer options = {0};
+  buffer_print(&options, "{%s\"format\":\"ts\",\"segment\":%d,\"variant\":%d,\"version\":%lld}",
+               dw_arg_integer("aligned", 0, 1) ? "\"aligned\":1," : "", (int)dw_arg_integer("segment", 0, INT32_MAX),
+               (int)dw_arg_integer("variant", 1, MAX_MOVIE_SIDE), (long long)dw_arg_integer("version", 1, MAX_VERSION));
+  const char *text = buffer_text(&options);
+  dw_object segment;
+  if (dw_try_open_rendition("stream", source, text, &segment)) return;
+  dw_open_rendition("stream", source, text);  // If the segment cannot be made, this says why.
+  dw_fail("rejected", "segments are made ahead only while the setting intermediates is on");
+}
+
+static void call_children(buffer *arguments) {
+  char **each = (char **)arguments->bytes;
+  size_t count = arguments->length / sizeof(char *);
+  if (count > 0) free(dw_call_all(DW_SELF, (const char *const *)each, count));
+  for (size_t i = 0; i < count; i++) free(each[i]);
+  arguments->length = 0;
+}
+
+// A child opens each segment that would have to be encoded. The first seconds of every size come first.
+static void encode_ahead(const char *source) {
+  keyframed_clip opened = keyframed_clip_open(source, ANY_VERSION, true);
+  variant_link links[MAX_VARIANTS];
+  int variants = link_variants(clip_timeline(opened.clip), opened.keyframes, dw_arg_integer_or("max_side", 1, MAX_MOVIE_SIDE, 0), opened.version, links);
+  request asked = {.variant = links->name, .is_aligned = links->is_aligned, .clip = opened.clip, .keyframes = opened.keyframes};
+  int segments = segments_of_variant(asked).count, made = 0;
+  keyframed_clip_close(opened);
+  buffer arguments = {0};
+  for (int segment = 0; segment < segments; segment++) {
+    for (const variant_link *link = links + variants - 1; link >= links && link->name != COPIED_VARIANT; link--, made++) {
+      buffer text = {0};
+      buffer_print(&text, "{\"ahead\": true, \"segment\": %d, \"variant\": %d, \"aligned\": %d, \"version\": %lld", segment, link->name,
+                   link->is_aligned, (long long)link->version);
+      buffer_print_member(&text, "source", source);
+      buffer_print(&text, "}");
+      buffer_append(&arguments, (void *)&(char *){buffer_text(&text)}, sizeof(char *));
+      if ((int)(arguments.length / sizeof(char *)) >= children_of_call(text.length)) call_children(&arguments);
+    }
+  }
+  call_children(&arguments);
+  printf("{\"segments\": %d}", made);
+}
+
+static void serve(const char *source) {
   check_output();
   const format *format = choose_format();
   request asked = {.max_side = dw_arg_integer_or("max_side", 1, MAX_MOVIE_SIDE, 0),
                    .variant = dw_arg_integer_or("variant", 0, MAX_MOVIE_SIDE, ABSENT),
                    .is_aligned = dw_arg_integer_or("aligned", 0, 1, 0)};
-  int64_t linked_version = dw_arg_integer_or("version", 1, INT64_C(1) << 53, ABSENT);
-  dw_live_state live = dw_live_state_fill();
-
-  reader file = reader_open(source, SEEKING_WINDOW_BYTES);
-  asked.version = dw_describe(file.object).version;
-  if (linked_version != ABSENT && linked_version != asked.version) {
-    dw_fail("not_found", "%s has been replaced since this link was made", source);
-  }
-  asked.clip = clip_open(file);
-  container *opened = clip_timeline(asked.clip)->file;
-  read_clean_aperture(opened);
-  // Ruling out a join takes the whole file. What a list links to can rely on the list for that, since it has the same version.
-  bool is_listed = !format->is_list && linked_version != ABSENT;
-  if (is_broadcast(opened) && !is_listed && broadcast_measure(opened).is_joined) broadcast_fail_joined(opened);
-  asked.keyframes = segments_between_keyframes(clip_timeline(asked.clip));
+  int64_t linked_version = dw_arg_integer_or("version", 1, MAX_VERSION, ANY_VERSION);
+  // What a list links to can rely on the list to have ruled out joins, since it has the same version.
+  keyframed_clip opened = keyframed_clip_open(source, linked_version, format->is_list || linked_version == ANY_VERSION);
+  asked.version = opened.version;
+  asked.clip = opened.clip;
+  asked.keyframes = opened.keyframes;
   buffer made = format->make(asked);
-  clip_close(asked.clip);
+  keyframed_clip_close(opened);
   printf("{\"bytes\": %zu}", made.length);
   save_after_printing(dw_arg_string("output"), &made, format->content_type);
+}
+
+int main(void) {
+  DW_ALLOW_ARGS("source", "output", "format", "max_side", "ahead", "variant", "aligned", "segment", "sheet", "version", "live_state_kib");
+  const char *source = key_argument("source");
+  bool is_ahead = dw_arg_boolean_or("ahead", false);
+  if (is_ahead && (dw_has_arg("output") || dw_has_arg("format"))) dw_fail("bad_arguments", "the argument \"ahead\" takes the place of \"output\" and \"format\"");
+  dw_live_state live = dw_live_state_fill();
+  (!is_ahead ? serve : dw_has_arg("segment") ? open_segment : encode_ahead)(source);
   dw_live_state_check(live);
 }

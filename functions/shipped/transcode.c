@@ -8,7 +8,6 @@
 #include "sound/loudness.h"
 
 enum { MAX_LENGTH_MS = 30000, USUAL_POINTS_PER_SECOND = 20, MAX_POINTS_PER_SECOND = 1000 };
-enum { QUIETEST_LUFS = -70, LOUDEST_LUFS = -5 };
 
 static const char OPUS[] = "opus", MP3[] = "mp3", WAVEFORM[] = "waveform";
 
@@ -30,10 +29,12 @@ static void refuse_for(const char *format, const char *argument) {
 static void normalise(sound *excerpt, reader source, int64_t start_ms, int64_t length_ms, int lufs) {
   sound *measured = sound_open(source);
   sound_choose(measured, start_ms, length_ms);
-  double source_lufs = measure_loudness(measured);
+  buffer powers = {0};
+  add_powers_of_blocks(&powers, measured);
+  double source_lufs = loudness_of_blocks(&powers);
   sound_close(measured);
   if (isinf(source_lufs)) return;
-  sound_amplify(excerpt, pow(10, (lufs - source_lufs) / 20));
+  sound_amplify(excerpt, gain_between(source_lufs, lufs));
   printf("\"source_lufs\": %.1f, ", source_lufs);
 }
 

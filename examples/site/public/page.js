@@ -68,7 +68,7 @@ async function enlarge(item) {
   const { signal } = (currentView = new AbortController());
   const say = (selector, text) => signal.aborted || ($(selector).textContent = text);
   $("#view").replaceChildren();
-  $("#facts").textContent = $("#view-url").textContent = "";
+  $("#facts").textContent = $("#download").textContent = $("#view-url").textContent = "";
   say("#view-note", "Making this size…");
   $("dialog").showModal();
   if (!history.state) history.pushState("large view", "");
@@ -80,14 +80,15 @@ async function enlarge(item) {
   view.onload = view.onloadeddata = () => {
     if (signal.aborted) return;
     $("#view-note").textContent = item.isClip
-      ? "This playlist is a rendition URL. Each segment is made when it is first watched."
+      ? "This playlist is a rendition URL. A workflow encodes its segments ahead, and any that is missing is made when it is watched."
       : "This is a rendition URL. Its first request computed the picture, and later ones read it.";
     $("#view-url").textContent = $("#view-url").href = item.isClip ? node + item.views[0].path : view.currentSrc;
   };
   $("#view").replaceChildren(view);
 
-  const { format, width, height, bytes } = await api(`items/${item.id}/facts`).catch(() => ({}));
+  const { format, width, height, bytes, download } = await api(`items/${item.id}/facts`).catch(() => ({}));
   if (format) say("#facts", `The original is ${format.toUpperCase()}, ${width} × ${height}, ${(bytes / 2 ** 20).toFixed(1)} MiB`);
+  if (download && !signal.aborted) Object.assign($("#download"), { href: node + download, textContent: "The whole clip as an MP4" });
 }
 
 /** The uploads whose outcome the visitor has yet to see. The tab keeps them through a reload, since not every browser warns of one. */

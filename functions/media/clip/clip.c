@@ -21,6 +21,7 @@ struct clip {
   int frames_taken;  // Of the excerpt that is being decoded.
   int frames_given;
   int width, height;  // Of the first picture given, before it was turned upright.
+  bool is_size_fixed;
 };
 
 // FFmpeg closes an MPEG stream's parser before it gives the last packet. If no other tells the size, the track has none yet.
@@ -118,7 +119,7 @@ static resizing plan_for(const container *file, frame_shape shape, const framing
 
 // A clip from a video call may change its size on the way.
 static resizing with_first_size(clip *self, resizing plan) {
-  if (self->frames_given++ == 0) {
+  if (self->frames_given++ == 0 && !self->is_size_fixed) {
     self->width = plan.width;
     self->height = plan.height;
   }
@@ -155,6 +156,13 @@ static resizing plan_for_planes(const container *file, frame_shape shape, const 
 frame_size clip_planes_size(const container *file, frame_shape shape, int max_side) {
   resizing plan = plan_for_planes(file, shape, &(framing){.max_side = max_side});
   return track_orientation(file->track).transpose ? (frame_size){plan.height, plan.width} : (frame_size){plan.width, plan.height};
+}
+
+void clip_fix_planes_size(clip *self, int max_side) {
+  resizing plan = plan_for_planes(&self->file, read_frame_shape(&self->file), &(framing){.max_side = max_side});
+  self->width = plan.width;
+  self->height = plan.height;
+  self->is_size_fixed = true;
 }
 
 bool clip_next_planes(clip *self, const framing *framing, clip_planes *result) {

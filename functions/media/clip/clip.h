@@ -52,3 +52,6 @@ typedef struct {
 
 // The size that such a frame will have.
 frame_size clip_planes_size(const container *file, frame_shape shape, int max_side);
+
+// From now on every excerpt has the size of the clip's first frame, and not of its own. Call it before any is chosen.
+void clip_fix_planes_size(clip *self, int max_side);

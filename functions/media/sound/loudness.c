@@ -34,12 +34,11 @@ static biquad high_pass(int rate) {
 
 static double in_lufs(double power) { return -0.691 + 10 * log10(power); }
 
-// The mean power of each block. They overlap, and an excerpt that is shorter than a block counts as one.
-static buffer powers_of_blocks(sound *excerpt) {
+// Blocks overlap, and a recording that is shorter than a block counts as one.
+void add_powers_of_blocks(buffer *powers, sound *excerpt) {
   int rate = sound_rate(excerpt), channels = sound_channels(excerpt), step_frames = rate / STEPS_PER_SECOND, frames = 0;
   biquad shelves[STEREO] = {high_shelf(rate), high_shelf(rate)}, passes[STEREO] = {high_pass(rate), high_pass(rate)};
   double energy = 0, energy_at_step[STEPS_PER_BLOCK] = {0};
-  buffer powers = {0};
   for (sound_block block; (block = sound_next(excerpt)).frames > 0;) {
     for (int i = 0; i < block.frames; i++) {
       for (int c = 0; c < channels; c++) {
@@ -48,12 +47,11 @@ static buffer powers_of_blocks(sound *excerpt) {
       }
       if (++frames % step_frames != 0) continue;
       double *earlier = &energy_at_step[frames / step_frames % STEPS_PER_BLOCK], power = (energy - *earlier) / (STEPS_PER_BLOCK * step_frames);
-      if (frames >= STEPS_PER_BLOCK * step_frames) buffer_append(&powers, &power, sizeof power);
+      if (frames >= STEPS_PER_BLOCK * step_frames) buffer_append(powers, &power, sizeof power);
       *earlier = energy;
     }
   }
-  if (powers.length == 0 && frames > 0) buffer_append(&powers, &(double){energy / frames}, sizeof energy);
-  return powers;
+  if (powers->length == 0 && frames > 0) buffer_append(powers, &(double){energy / frames}, sizeof energy);
 }
 
 static double loudness_above(const buffer *powers, double gate) {
@@ -65,9 +63,10 @@ static double loudness_above(const buffer *powers, double gate) {
   return count == 0 ? -INFINITY : in_lufs(sum / count);
 }
 
-double measure_loudness(sound *excerpt) {
-  buffer powers = powers_of_blocks(excerpt);
-  double lufs = loudness_above(&powers, fmax(SILENT_LUFS, loudness_above(&powers, SILENT_LUFS) + RELATIVE_GATE));
-  buffer_free(&powers);
+double loudness_of_blocks(buffer *powers) {
+  double lufs = loudness_above(powers, fmax(SILENT_LUFS, loudness_above(powers, SILENT_LUFS) + RELATIVE_GATE));
+  buffer_free(powers);
   return lufs;
 }
+
+double gain_between(double from_lufs, double to_lufs) { return pow(10, (to_lufs - from_lufs) / 20); }

@@ -12,6 +12,7 @@
 #include "clip/broadcast.h"
 #include "io/ffmpeg.h"
 #include "sound/decoders.h"
+#include "sound/loudness.h"
 #include "video/bit_rates.h"
 #include "video/passage.h"
 
@@ -95,7 +96,7 @@ static bool exceeds_peak(coded_track *track) {
 }
 
 // A packet begins at `origin`, which is the result's time zero. A decoder needs the packet before it too.
-static coded_track encode(const timeline *video, int64_t start, int64_t end, bool is_segment) {
+static coded_track encode(const timeline *video, int64_t start, int64_t end, bool is_segment, double gain) {
   int64_t origin = is_segment ? 0 : start;
   sound *source = open_sound(video);
   if (source == NULL) return (coded_track){0};
@@ -105,9 +106,9 @@ static coded_track encode(const timeline *video, int64_t start, int64_t end, boo
   int64_t kept_end = next_packet_start(av_rescale(end - origin, rate, TICKS_PER_SECOND)), first = kept_start - LEAD_FRAMES;
   int64_t shift = av_rescale(origin, rate, TICKS_PER_SECOND) + av_rescale(av_sat_sub64(video->start_us, sound_start_us(source)), rate, AV_TIME_BASE);
   int length = kept_end + TAIL_FRAMES - first;
-  passage heard = passage_decode(source, encoder, first + shift, length + (is_segment ? MOST_DRIFT_FRAMES : 0));
+  passage heard = passage_decode(source, encoder, first + shift, length + (is_segment ? MOST_DRIFT_FRAMES : 0), gain);
   if (is_segment && heard.has_drifted && length > 2 * SHARED_FRAMES) {
-    passage next = passage_decode(open_sound(video), encoder, kept_end - LEAD_FRAMES + shift, SHARED_FRAMES);
+    passage next = passage_decode(open_sound(video), encoder, kept_end - LEAD_FRAMES + shift, SHARED_FRAMES, gain);
     passage_lead_into(&heard, encoder, SHARED_FRAMES, length - SHARED_FRAMES, &next);
     passage_free(&next);
   }
@@ -128,14 +129,33 @@ static coded_track encode(const timeline *video, int64_t start, int64_t end, boo
   return track;
 }
 
-coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
-  coded_track track = encode(video, start, end, false);
-  if (track.codec == NULL) return track;
+static coded_track ending_at(coded_track track, int64_t end) {
+  if (track_count(&track) == 0) return track;
   AVPacket *last = track_packets(&track)[track_count(&track) - 1];
-  last->duration = av_rescale(end - start, track.units_per_second, TICKS_PER_SECOND) - last->pts;
+  last->duration = av_rescale(end, track.units_per_second, TICKS_PER_SECOND) - last->pts;
   return track;
 }
 
+coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
+  return ending_at(encode(video, start, end, false, 0), end - start);
+}
+
 coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end) {
-  return lacks_sound_decoder(video) ? (coded_track){0} : encode(video, start, end, true);
+  return lacks_sound_decoder(video) ? (coded_track){0} : encode(video, start, end, true, 0);
+}
+
+coded_track aac_of_part(const timeline *video, int64_t start, int64_t end, bool is_last, double gain) {
+  coded_track track = encode(video, start, end, true, gain);
+  return is_last ? ending_at(track, end) : track;
+}
+
+void add_powers_of_sound(buffer *powers, const timeline *video, int64_t start_ms, int64_t end_ms) {
+  sound *source = open_sound(video);
+  if (source == NULL) return;
+  int64_t shift_ms = av_sat_sub64(video->start_us, sound_start_us(source)) / 1000, first_ms = FFMAX(0, start_ms + shift_ms);
+  if (end_ms + shift_ms > first_ms) {
+    sound_choose_for_video(source, first_ms, end_ms + shift_ms - first_ms);
+    add_powers_of_blocks(powers, source);
+  }
+  sound_close(source);
 }

@@ -39,7 +39,16 @@ static void describe_layer(SSpatialLayerConfig *layer, const SEncParamExt *setti
   layer->uiColorMatrix = CM_BT709;
 }
 
-h264_encoder *h264_new(int width, int height, double frames_per_second, int coarseness) {
+// The encoder would choose the lowest level that allows for this part's rate.
+static void fix_level(SEncParamExt *settings) {
+  enum { MACROBLOCK_SIDE = 16, MOST_MACROBLOCKS_AT_LEVEL_4 = 8192, MOST_FRAMES_PER_SECOND = 30 };
+  int macroblocks = FFALIGN(settings->iPicWidth, MACROBLOCK_SIDE) * FFALIGN(settings->iPicHeight, MACROBLOCK_SIDE) / (MACROBLOCK_SIDE * MACROBLOCK_SIDE);
+  SSpatialLayerConfig *layer = settings->sSpatialLayers;
+  layer->fFrameRate = settings->fMaxFrameRate = fminf(MOST_FRAMES_PER_SECOND, settings->fMaxFrameRate);
+  layer->uiLevelIdc = macroblocks <= MOST_MACROBLOCKS_AT_LEVEL_4 ? LEVEL_4_0 : LEVEL_5_0;
+}
+
+h264_encoder *h264_new(int width, int height, double frames_per_second, int coarseness, bool is_part_of_file) {
   if (IS_LEFT_OUT(h264)) dw_fail("bad_arguments", "this build leaves out H.264, which that format needs");
   h264_encoder *self = dw_alloc(sizeof *self);
   check(WelsCreateSVCEncoder(&self->encoder));
@@ -60,6 +69,7 @@ h264_encoder *h264_new(int width, int height, double frames_per_second, int coar
   // The recipe leaves these out.
   settings.bEnableAdaptiveQuant = settings.bEnableBackgroundDetection = settings.bEnableSceneChangeDetect = false;
   describe_layer(settings.sSpatialLayers, &settings);
+  if (is_part_of_file) fix_level(&settings);
   check((*self->encoder)->SetOption(self->encoder, ENCODER_OPTION_TRACE_LEVEL, &(int){WELS_LOG_QUIET}));
   check((*self->encoder)->InitializeExt(self->encoder, &settings));
 
@@ -70,13 +80,6 @@ h264_encoder *h264_new(int width, int height, double frames_per_second, int coar
   codec->width = width;
   codec->height = height;
   return self;
-}
-
-static void keep_parameter_sets(AVCodecParameters *codec, const uint8_t *bytes, int count) {
-  codec->extradata = av_mallocz(count + AV_INPUT_BUFFER_PADDING_SIZE);
-  if (codec->extradata == NULL) return check_encoding(AVERROR(ENOMEM));
-  codec->extradata_size = count;
-  memcpy(codec->extradata, bytes, count);
 }
 
 int h264_add(h264_encoder *self, const picture planes[RGB], int64_t time, int64_t duration) {
@@ -92,7 +95,7 @@ int h264_add(h264_encoder *self, const picture planes[RGB], int64_t time, int64_
     for (int i = 0; i < layer->iNalCount; i++) count += layer->pNalLengthInByte[i];
     check_encoding(av_grow_packet(packet, count));
     memcpy(packet->data + packet->size - count, layer->pBsBuf, count);
-    if (self->track.codec->extradata == NULL) keep_parameter_sets(self->track.codec, layer->pBsBuf, count);
+    if (self->track.codec->extradata == NULL) memcpy(track_new_parameters(&self->track, count), layer->pBsBuf, count);
   }
   packet->pts = packet->dts = time;
   packet->duration = duration;

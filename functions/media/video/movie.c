@@ -19,6 +19,7 @@ typedef struct {
 typedef struct {
   int max_side, coarseness;
   int64_t most_bits;  // In a transport stream.
+  bool is_part_of_file;
 } attempt;
 
 // It gives no track if that would have too many bits.
@@ -34,7 +35,7 @@ static coded_track encode_frames(clip *source, stretch part, attempt how) {
     int64_t length = is_of_segment_before ? 0 : to - from;
     int64_t showings = length <= 0 ? 0 : part.is_segment ? (length + LONGEST_USUAL_FRAME - 1) / LONGEST_USUAL_FRAME : 1;
     for (int64_t i = 0; i < showings; i++) {
-      encoder = encoder ?: h264_new(frame.planes->width, frame.planes->height, per_second, how.coarseness);
+      encoder = encoder ?: h264_new(frame.planes->width, frame.planes->height, per_second, how.coarseness, how.is_part_of_file);
       int64_t time = from + i * length / showings - (part.is_segment ? 0 : part.start);
       how.most_bits -= bits_of_frame(h264_add(encoder, frame.planes, time, length / showings));
     }
@@ -101,6 +102,14 @@ buffer encode_segment(clip *source, segments parts, int number, int max_side, in
   }
   for (int i = 0; i < track_count(&video); i++) track_packets(&video)[i]->dts -= parts.decoding_delay;
   return write_transport_stream(&video, &sound);
+}
+
+movie_part encode_part(clip *source, segments parts, int number, int max_side, double gain) {
+  clip_fix_planes_size(source, max_side);
+  stretch part = stretch_of_segment(clip_timeline(source), parts.cuts + number);
+  choose_frames(source, part);
+  coded_track sound = aac_of_part(clip_timeline(source), part.start, part.end, number == parts.count - 1, gain);
+  return (movie_part){encode_frames(source, part, (attempt){max_side, .most_bits = INT64_MAX, .is_part_of_file = true}), sound};
 }
 
 static int by_time_of_showing(const void *first, const void *second) {

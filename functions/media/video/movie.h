@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clip/clip.h"
+#include "video/parts.h"
 #include "video/segments.h"
 
 // One core does not encode a larger size than the usual one much faster than it is played (journal 1964).
@@ -18,6 +19,9 @@ movie movie_of_excerpt(clip *source, sampling part, bool from_keyframe, int max_
 
 // A segment of a stream, in MPEG-TS. Video that would exceed the peak is encoded again, more coarsely.
 buffer encode_segment(clip *source, segments parts, int number, int max_side, int64_t peak_bit_rate);
+
+// A segment's frames and sound, for a file that is joined from all of them. A gain of 0 leaves the sound as it is.
+movie_part encode_part(clip *source, segments parts, int number, int max_side, double gain);
 
 // The parts are those of segments_to_copy.
 buffer copy_segment(clip *source, segments parts, int number);

@@ -10,6 +10,9 @@ enum { LEAST_FRAMES_PER_DRIFTED_FRAME = 8 };
 // Every usual rate has a whole number of samples in this time.
 enum { EXACT_STEP_MS = 40 };
 
+// An amplifier's limiter remembers peaks for about this long. Two passages that have both heard them agree on its gain.
+enum { LIMITER_MEMORY_MS = 3000 };
+
 AVFrame *new_samples(const AVCodecContext *encoder, int frames) {
   AVFrame *samples = av_frame_alloc();
   samples->format = encoder->sample_fmt;
@@ -32,9 +35,10 @@ static void copy_samples(AVFrame *to, int to_frame, const AVFrame *from, int fro
   av_samples_copy(to->data, from->data, to_frame, from_frame, count, to->ch_layout.nb_channels, to->format);
 }
 
-static void fill(passage *self, sound *source, AVCodecContext *encoder, int64_t first, int64_t end) {
+static void fill(passage *self, sound *source, AVCodecContext *encoder, int64_t first, int64_t end, double gain) {
   int rate = encoder->sample_rate;
-  int64_t start_ms = FFMAX(0, first) * 1000 / rate / EXACT_STEP_MS * EXACT_STEP_MS;
+  int64_t start_ms = FFMAX(0, first * 1000 / rate - (gain > 0 ? LIMITER_MEMORY_MS : 0)) / EXACT_STEP_MS * EXACT_STEP_MS;
+  sound_amplify(source, gain);
   sound_choose_for_video(source, start_ms, end * 1000 / rate + EXACT_STEP_MS - start_ms);
   SwrContext *converter = new_converter(encoder, AV_SAMPLE_FMT_S16, sound_rate(source), rate);
   int64_t position = start_ms * rate / 1000;
@@ -54,9 +58,9 @@ static void fill(passage *self, sound *source, AVCodecContext *encoder, int64_t 
   swr_free(&converter);
 }
 
-passage passage_decode(sound *source, AVCodecContext *encoder, int64_t first, int length) {
+passage passage_decode(sound *source, AVCodecContext *encoder, int64_t first, int length, double gain) {
   passage self = {new_samples(encoder, length), .source_rate = sound_rate(source)};
-  if (first + length > 0) fill(&self, source, encoder, first, first + length);
+  if (first + length > 0) fill(&self, source, encoder, first, first + length, gain);
   self.has_drifted = sound_has_drifted(source);
   sound_close(source);
   return self;

@@ -15,8 +15,8 @@ typedef struct {
 // They are silent.
 AVFrame *new_samples(const AVCodecContext *encoder, int frames);
 
-// Closes the source. Frames are at the encoder's rate, and `first` counts from the sound's own first one.
-passage passage_decode(sound *source, AVCodecContext *encoder, int64_t first, int length);
+// Closes the source. Frames are at the encoder's rate, and `first` counts from the sound's own first one. A gain of 0 changes nothing.
+passage passage_decode(sound *source, AVCodecContext *encoder, int64_t first, int length, double gain);
 
 // Puts `next` at the frame `to`, and resamples what lies between `from` and there, so that nothing is repeated or skipped.
 void passage_lead_into(passage *self, AVCodecContext *encoder, int from, int to, const passage *next);

@@ -8,6 +8,7 @@
 #include "video/movie.h"
 
 static const int LADDER[] = {MAX_MOVIE_SIDE, USUAL_MAX_SIDE, 854, 480};
+_Static_assert(FF_ARRAY_ELEMS(LADDER) < MAX_VARIANTS, "the copy is a variant too");
 
 // Beside a copy, a segment is as long as the copy's. Encoding more would come near a function's CPU time (journal 3280).
 enum { MOST_PIXELS_OF_SEGMENT = 150000000 };
@@ -55,13 +56,11 @@ static double encoded_frame_rate(double source) {
   return fmin(STREAM_FRAMES_PER_SECOND, source * ceil(TICKS_PER_SECOND / source / (LONGEST_USUAL_FRAME + 1)));
 }
 
-buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version) {
+// Returns how many there are, the largest first.
+static int choose_variants(timeline *clip, segments keyframes, int max_side, int64_t version, variant chosen[MAX_VARIANTS]) {
   static const uint8_t HIGH_PROFILE_AT_LEVEL_4[] = {100, 0, 40};
   double per_second = frame_rate(clip->file->track, segments_at_keyframes(keyframes));
-  int channels = channels_of_segments(clip);
-  buffer text = {0};
-  buffer_print(&text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n");
-  if (lacks_sound_decoder(clip)) buffer_print(&text, "# The sound is left out, since this build has no decoder for it.\n");
+  int count = 0;
   segments copied = segments_to_copy(clip, keyframes);
   frame_shape shape = read_frame_shape(clip->file);
   bool has_copy = copied.count > 0 && FFMAX(shape.width, shape.height) <= (max_side ?: MAX_MOVIE_SIDE) &&
@@ -71,7 +70,7 @@ buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t v
     AVStream *track = clip->file->track;
     latest = (variant){{COPIED_VARIANT, true, version}, {shape.width, shape.height}, bit_rates_of_copy(track, copied), per_second,
                        track->codecpar->extradata + 1};
-    add_variant(&text, latest, channels);
+    chosen[count++] = latest;
   }
   for (size_t i = 0; i < FF_ARRAY_ELEMS(LADDER); i++) {
     int side = FFMIN(LADDER[i], max_side ?: USUAL_MAX_SIDE);
@@ -81,8 +80,26 @@ buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t v
     if (has_copy && next.frames_per_second * size.width * size.height * longest_segment_ms(copied) / 1000 > MOST_PIXELS_OF_SEGMENT) continue;
     // A variant is of use only if it is smaller than the one before it, and needs clearly fewer bits.
     if (latest.size.width > 0 && (size.width == latest.size.width || next.rates.peak * 9 / 8 > latest.rates.peak)) continue;
-    add_variant(&text, latest = next, channels);
+    chosen[count++] = latest = next;
   }
+  return count;
+}
+
+int link_variants(timeline *clip, segments keyframes, int max_side, int64_t version, variant_link links[MAX_VARIANTS]) {
+  variant chosen[MAX_VARIANTS];
+  int count = choose_variants(clip, keyframes, max_side, version, chosen);
+  for (int i = 0; i < count; i++) links[i] = chosen[i].link;
+  return count;
+}
+
+buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version) {
+  int channels = channels_of_segments(clip);
+  buffer text = {0};
+  buffer_print(&text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n");
+  if (lacks_sound_decoder(clip)) buffer_print(&text, "# The sound is left out, since this build has no decoder for it.\n");
+  variant chosen[MAX_VARIANTS];
+  int count = choose_variants(clip, keyframes, max_side, version, chosen);
+  for (int i = 0; i < count; i++) add_variant(&text, chosen[i], channels);
   return text;
 }
 

@@ -17,3 +17,7 @@ typedef struct {
 buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version);
 
 buffer list_segments(segments parts, variant_link link);
+
+// The variants that list_variants offers. Returns how many there are.
+enum { MAX_VARIANTS = 5 };
+int link_variants(timeline *clip, segments keyframes, int max_side, int64_t version, variant_link links[MAX_VARIANTS]);

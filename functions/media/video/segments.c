@@ -1,5 +1,6 @@
 #include "video/segments.h"
 
+#include "clip/broadcast.h"
 #include "clip/descriptions.h"
 
 enum { USUAL_MS = 2000, SHORTEST_MS = 1500 };
@@ -21,7 +22,7 @@ static int64_t reordering_delay(container *file) {
   return delay;
 }
 
-segments segments_between_keyframes(timeline *clip) {
+static segments segments_between_keyframes(timeline *clip) {
   container *file = clip->file;
   int64_t end_ms = FFMAX(1, timeline_length_ms(clip));
   if (end_ms > MAX_HOURS * INT64_C(3600000)) dw_fail("too_large", "%s is too large: it lasts over %d hours", file->source.key, MAX_HOURS);
@@ -44,6 +45,23 @@ segments segments_between_keyframes(timeline *clip) {
   return between_cuts(cuts);
 }
 
+keyframed_clip keyframed_clip_open(const char *key, int64_t version, bool rules_out_joins) {
+  reader file = reader_open(key, SEEKING_WINDOW_BYTES);
+  keyframed_clip self = {.version = dw_describe(file.object).version};
+  if (version != ANY_VERSION && version != self.version) dw_fail("not_found", "%s has been replaced since version %lld", key, (long long)version);
+  self.clip = clip_open(file);
+  container *opened = clip_timeline(self.clip)->file;
+  read_clean_aperture(opened);
+  if (rules_out_joins && is_broadcast(opened) && broadcast_measure(opened).is_joined) broadcast_fail_joined(opened);
+  self.keyframes = segments_between_keyframes(clip_timeline(self.clip));
+  return self;
+}
+
+void keyframed_clip_close(keyframed_clip self) {
+  free(self.keyframes.cuts);
+  clip_close(self.clip);
+}
+
 static segments regroup(segments keyframes, bool may_cut_anywhere) {
   buffer cuts = {0};
   const cut *from = keyframes.cuts, *end = from + keyframes.count;
@@ -60,6 +78,13 @@ static segments regroup(segments keyframes, bool may_cut_anywhere) {
 
 segments segments_to_encode(segments keyframes) { return regroup(keyframes, true); }
 segments segments_at_keyframes(segments keyframes) { return regroup(keyframes, false); }
+
+segments segments_grouped(segments self, int each) {
+  int count = (self.count + each - 1) / each;
+  for (int i = 1; i <= count; i++) self.cuts[i] = self.cuts[FFMIN(i * each, self.count)];
+  self.count = count;
+  return self;
+}
 
 int64_t longest_segment_ms(segments self) {
   int64_t longest = 0;

@@ -2,7 +2,7 @@
 // segment finds the same cuts by itself. Cuts fall on keyframes where they can, since a segment must decode from the one before it.
 #pragma once
 
-#include "clip/timeline.h"
+#include "clip/clip.h"
 
 enum { NO_KEYFRAME = -1, SHORTEST_LAST_MS = 500 };
 
@@ -25,16 +25,26 @@ typedef struct {
   int64_t decoding_delay;  // In ticks, from when a segment's first frame is decoded to when it is shown.
 } segments;
 
-// These must come before anything else is read from the timeline.
+typedef struct {
+  clip *clip;
+  int64_t version;
+  segments keyframes;  // A segment for each keyframe, or only one if the index does not tell where they are.
+} keyframed_clip;
 
-// A segment for each keyframe, or only one if the index does not tell where they are.
-segments segments_between_keyframes(timeline *clip);
+enum { ANY_VERSION = -1 };
+
+// Fails unless the object still has that version. Ruling out that an MPEG stream was joined from several takes the whole file.
+keyframed_clip keyframed_clip_open(const char *key, int64_t version, bool rules_out_joins);
+void keyframed_clip_close(keyframed_clip self);
 
 // Of about two seconds each.
 segments segments_to_encode(segments keyframes);
 
 // The same, but longer where keyframes are further apart.
 segments segments_at_keyframes(segments keyframes);
+
+// Makes one of every so many, in place.
+segments segments_grouped(segments self, int each);
 
 int64_t longest_segment_ms(segments self);
 

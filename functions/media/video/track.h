@@ -14,6 +14,9 @@ typedef struct {
 
 coded_track track_new(int units_per_second);
 
+// Returns where the caller puts the parameters of the codec.
+uint8_t *track_new_parameters(coded_track *self, int bytes);
+
 // Takes over the packet.
 void track_add(coded_track *self, AVPacket *packet);
 
@@ -26,6 +29,14 @@ void track_free(coded_track *self);
 // These free the tracks. The MP4 has its index first.
 buffer write_mp4(coded_track *video, coded_track *sound);
 buffer write_transport_stream(coded_track *video, coded_track *sound);
+
+// Writes an MP4 from tracks that come a part at a time. The numbers are those of all the parts together.
+typedef struct muxer muxer;
+muxer *muxer_of_mp4(int packets, size_t bytes_of_packets);
+
+// Frees the tracks. Each part must go on from the one before, with the same parameters.
+void muxer_add(muxer *self, coded_track *video, coded_track *sound);
+buffer muxer_finish(muxer *self);
 
 // Fails the function if `status` is one of FFmpeg's errors.
 void check_encoding(int status);

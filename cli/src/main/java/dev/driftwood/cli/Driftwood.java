@@ -42,6 +42,7 @@ import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.network.LinkRate;
 import dev.driftwood.lab.scale.Part;
 import dev.driftwood.lab.scale.Step;
+import dev.driftwood.cli.client.WorkflowCommand;
 import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -93,6 +94,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             InvokeCommand.class,
             InvocationCommand.class,
             InvocationsCommand.class,
+            WorkflowCommand.class,
             CertsCommand.class,
             UrlCommand.class,
             PresetCommand.class,

@@ -53,8 +53,9 @@ public final class DriftwoodClient {
     /** A reply that is a node's own, and not a proxy's. */
     private record Reply(int status, JsonNode json, Duration retryAfter) {
         boolean hasRecord() {
-            return List.of("succeeded", "failed", "pending")
-                    .contains(json.path("state").asText());
+            return json.has("workflows")
+                    || List.of("succeeded", "failed", "pending", "running", "cancelled")
+                            .contains(json.path("state").asText());
         }
 
         boolean isWorthRetrying() {
@@ -181,15 +182,29 @@ public final class DriftwoodClient {
         return find(id, new RetrySchedule(timeout));
     }
 
+    /** Starts, follows and stops workflows, through the same nodes. */
+    public Workflows workflows() {
+        return new Workflows(this, "respond-async");
+    }
+
+    RetrySchedule newSchedule() {
+        return new RetrySchedule(timeout);
+    }
+
     private Invocation send(
             String function, Object arguments, String id, boolean isNewId, String preference, RetrySchedule retries)
+            throws DriftwoodException, InterruptedException {
+        String path = "/v1/functions/" + UrlEscaping.escape(function) + "/invocations";
+        return new Invocation(create(path, arguments, id, isNewId, preference, retries));
+    }
+
+    JsonNode create(String path, Object arguments, String id, boolean isNewId, String preference, RetrySchedule retries)
             throws DriftwoodException, InterruptedException {
         if (!ID.matcher(id).matches()) {
             throw new IllegalArgumentException(
                     "an id is 1 to 256 printable ASCII characters, with no blank at either end, and is not . or ..");
         }
         BodyPublisher body = BodyPublishers.ofString(JsonText.of(arguments));
-        String path = "/v1/functions/" + UrlEscaping.escape(function) + "/invocations";
         var named = new HashMap<>(callHeaders);
         named.put("Idempotency-Key", id);
         named.merge("Prefer", preference, (first, second) -> first + ", " + second);
@@ -199,21 +214,27 @@ public final class DriftwoodClient {
         String[] firstHeaders = Stream.of(headers)
                 .map(text -> isNewId && text.equals(named.get("Prefer")) ? text + ", first-send" : text)
                 .toArray(String[]::new);
+        return change("POST", path, body, id, retries, firstHeaders, headers);
+    }
+
+    /** Resends a request that is safe to repeat until it has a record for an answer. Only one that creates has headers. */
+    JsonNode change(String method, String path, BodyPublisher body, String id, RetrySchedule retries, String[] firstHeaders, String... headers)
+            throws DriftwoodException, InterruptedException {
         boolean mayBeAccepted = false;
         int first = firstHeardNode(retries);
         for (int node = first; ; node++) {
             RefusedException last;
             Duration retryAfter = Duration.ZERO;
             try {
-                Reply reply = exchange(node, retries, "POST", path, body, node == first ? firstHeaders : headers);
+                Reply reply = exchange(node, retries, method, path, body, node == first ? firstHeaders : headers);
                 if (reply.hasRecord()) {
-                    return new Invocation(reply.json());
+                    return reply.json();
                 }
                 last = reply.refusal();
                 retryAfter = reply.retryAfter();
                 mayBeAccepted |= reply.status() >= 500
                         && !reply.json().path("state").asText().equals("refused");
-                if (reply.status() == 409) {
+                if (reply.status() == 409 && headers.length > 0) {
                     // The id names another request, so none of these sends was accepted.
                     throw last;
                 }
@@ -246,13 +267,17 @@ public final class DriftwoodClient {
     }
 
     private Optional<Invocation> find(String id, RetrySchedule retries) throws RefusedException, InterruptedException {
+        return get("/v1/invocations/" + UrlEscaping.escape(id), retries).map(Invocation::new);
+    }
+
+    Optional<JsonNode> get(String path, RetrySchedule retries) throws RefusedException, InterruptedException {
         for (int node = firstHeardNode(retries); ; node++) {
             RefusedException last;
             try {
                 Reply reply = exchange(
-                        node, retries, "GET", "/v1/invocations/" + UrlEscaping.escape(id), BodyPublishers.noBody());
+                        node, retries, "GET", path, BodyPublishers.noBody());
                 if (reply.hasRecord() || reply.status() == 404) {
-                    return Optional.of(reply).filter(Reply::hasRecord).map(found -> new Invocation(found.json()));
+                    return Optional.of(reply).filter(Reply::hasRecord).map(Reply::json);
                 }
                 last = reply.refusal();
                 if (!reply.isWorthRetrying()) {
@@ -296,7 +321,7 @@ public final class DriftwoodClient {
         watchOf(node).heard();
         JsonNode json = JsonText.parse(response.text())
                 .filter(parsed ->
-                        parsed.has("state") || parsed.at("/error/code").isTextual())
+                        parsed.has("state") || parsed.has("workflows") || parsed.at("/error/code").isTextual())
                 .orElseThrow(() -> new IOException(url + " answered " + response.status() + ", but is no node"));
         long retryAfter = response.header("Retry-After")
                 .filter(seconds -> seconds.matches("\\d{1,4}"))

@@ -57,6 +57,10 @@ public record Invocation(JsonNode json) {
     }
 
     public Optional<Failure> failure() {
+        return failureIn(json);
+    }
+
+    static Optional<Failure> failureIn(JsonNode json) {
         return Optional.of(json.path("error"))
                 .filter(JsonNode::isObject)
                 .map(error -> new Failure(

@@ -125,7 +125,12 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
     }
 
     public Response deploy(String function, byte[] wasm) {
-        return send("PUT", "/v1/functions/" + escape(function), BodyPublishers.ofByteArray(wasm));
+        return deploy(function, wasm, "");
+    }
+
+    /** @param query empty, or {@code ?} with limits and grants */
+    public Response deploy(String function, byte[] wasm, String query) {
+        return send("PUT", "/v1/functions/" + escape(function) + query, BodyPublishers.ofByteArray(wasm));
     }
 
     /** Invokes and waits. The arguments are JSON text, or a map, which is written in its own order. */

@@ -25,6 +25,11 @@ public final class Checkout {
         return modulesIn(root().resolve("build/functions"));
     }
 
+    /** The query with which a shipped function is deployed. {@code convert} writes a whole clip in one step. */
+    public static String limitsOfShipped(String function) {
+        return function.equals("convert") ? "?written_bytes=" + (256 << 20) : "";
+    }
+
     public static SortedMap<String, Path> modulesIn(Path folder) {
         var modules = new TreeMap<String, Path>();
         try (var files = Files.newDirectoryStream(folder, "*" + WASM)) {

@@ -13,7 +13,14 @@ import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.continuation.local.LocalWorkflow;
+import dev.driftwood.tooling.Checkout;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -24,7 +31,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "run",
         header = "Run a function on local files, without a cluster.",
-        description = "It has the sandbox and the limits of a node, and it moves to another instance at every effect.",
+        description = "It has the sandbox and the limits of a node, and it moves to another instance at every effect."
+                + " It may be a workflow, whose children then run in turn, and whose sleeps only move its clock.",
         sortOptions = false,
         footer = {
             "",
@@ -51,6 +59,12 @@ public final class RunCommand implements Callable<Integer> {
             description = "The object BUCKET/KEY is the file DIR/BUCKET/KEY. Writes change it.")
     Path folder;
 
+    @Option(
+            names = "--function",
+            paramLabel = "NAME=FILE.wasm",
+            description = "Another function that a workflow calls. The shipped ones need not be named.")
+    Map<String, Path> others = new HashMap<>();
+
     /**
      * Shows why a function is dear to move, so use it to shrink a continuation (journal 09). It is off because it
      * prints a line for each effect. Its gain was not measured.
@@ -65,10 +79,9 @@ public final class RunCommand implements Callable<Integer> {
         }
         var files = new ObjectFolder(folder);
         var inputs = new RunInputs(arguments, RandomSeed.random(), Instant.now(), false);
-        LocalRunner.Result result = LocalRunner.moving(load(), files.objects()).run(inputs, Limits.DEFAULT);
-        if (result.outcome() instanceof Outcome.Succeeded) {
-            files.save(result.effects());
-        }
+        var workflow = new LocalWorkflow(inputs.time(), name -> fileOf(name).map(RunCommand::load));
+        LocalRunner.Result result = LocalRunner.moving(load(module), files.objects()).within(workflow).run(inputs, Limits.DEFAULT);
+        files.save(workflow.committedEffects());
         for (int i = 0; trace && i < result.effects().size(); i++) {
             System.err.printf(
                     "%,11d bytes  %s%n",
@@ -88,7 +101,16 @@ public final class RunCommand implements Callable<Integer> {
         return 0;
     }
 
-    private LoadedFunction load() {
+    private Optional<Path> fileOf(String function) {
+        // A checkout and a release keep the shipped functions in different folders.
+        return Optional.ofNullable(others.get(function)).or(() -> Stream.of("build/functions", "functions")
+                .map(Checkout.root()::resolve)
+                .filter(Files::isDirectory)
+                .flatMap(shipped -> Stream.ofNullable(Checkout.modulesIn(shipped).get(function)))
+                .findFirst());
+    }
+
+    private static LoadedFunction load(Path module) {
         var runtime = new FunctionRuntime();
         try {
             return runtime.load(runtime.prepare(Folders.readBytes(module)));

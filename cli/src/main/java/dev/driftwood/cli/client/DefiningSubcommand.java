@@ -53,6 +53,10 @@ abstract class DefiningSubcommand extends NamedSubcommand {
     @Nullable
     String receiver;
 
+    /** Lifts the limits of one invocation, so use it for long work. It is off because each step costs a commit (journal 4080). */
+    @Option(names = "--workflow", description = "Start a workflow for each object.")
+    boolean isWorkflow;
+
     @Mixin
     AsWrittenOption asWritten;
 
@@ -64,6 +68,7 @@ abstract class DefiningSubcommand extends NamedSubcommand {
         fields.put("rate", rate);
         fields.put("notify", receiver);
         fields.put("as_written", asWritten.isSet);
+        fields.put("workflow", isWorkflow);
         // They go as they were typed, so that no number is rounded. The cluster checks them.
         fields.put("arguments", new RawValue(arguments));
         return Replies.require(connection

@@ -75,13 +75,17 @@ public final class InvokeCommand implements Runnable {
 
     @Override
     public void run() {
+        checkKey(key);
+        DriftwoodClient client =
+                receiver == null ? connection.library() : connection.library().notifying(receiver);
+        runThrough(background ? client.inBackground() : client);
+    }
+
+    static void checkKey(@Nullable String key) {
         if (key != null && !key.matches("(?!\\.\\.?$)\\p{Graph}{1,256}")) {
             throw new CommandException(
                     "--key takes up to 256 characters of printable ASCII without spaces, and not . or ..");
         }
-        DriftwoodClient client =
-                receiver == null ? connection.library() : connection.library().notifying(receiver);
-        runThrough(background ? client.inBackground() : client);
     }
 
     void runThrough(DriftwoodClient client) {
@@ -119,7 +123,7 @@ public final class InvokeCommand implements Runnable {
         }
     }
 
-    private static String advice(int status) {
+    static String advice(int status) {
         return switch (status) {
             case 404 -> "\nSee what is deployed with ./driftwood functions.";
             case 409 -> "\nThat key names another request. Use a new --key.";

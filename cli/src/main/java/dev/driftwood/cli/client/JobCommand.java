@@ -62,15 +62,11 @@ public final class JobCommand {
         @Override
         public void run() {
             var bar = new JobProgress();
-            boolean isTerminal = Optional.ofNullable(System.console())
-                    .filter(Console::isTerminal)
-                    .isPresent();
             JsonNode job = connection.ask("GET", path());
             for (; !job.path("state").asText().equals("done"); job = askAgain(job)) {
-                String line = bar.describe(job, Duration.ofNanos(System.nanoTime()));
-                System.err.print(isTerminal ? line + "\033[K\r" : line + "\n");
+                ProgressLine.show(bar.describe(job, Duration.ofNanos(System.nanoTime())));
             }
-            System.err.print(isTerminal ? "\033[K" : "");
+            ProgressLine.clear();
             long failed = job.path("failed").asLong();
             output.print(job, name + " is done: " + job.path("succeeded") + " succeeded, " + failed + " failed");
             if (failed == 0 && job.path("succeeded").asLong() == 0) {

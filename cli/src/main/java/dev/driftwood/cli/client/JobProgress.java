@@ -9,7 +9,6 @@ import java.util.Optional;
 
 /** Words a job's progress as one line. Its speed is that of the last half minute in which it was seen running. */
 final class JobProgress {
-    private static final int BAR_WIDTH = 20;
     private static final Duration WINDOW = Duration.ofSeconds(30);
 
     private record Sample(Duration at, long ended) {}
@@ -20,12 +19,10 @@ final class JobProgress {
         long failed = job.path("failed").asLong();
         long ended = job.path("succeeded").asLong() + failed;
         long total = job.path("total").asLong();
-        int filled = total == 0 ? 0 : (int) (BAR_WIDTH * ended / total);
         String counts = String.format(
                 Locale.ROOT,
-                "[%s%s] %,d of %s, %,d failed",
-                "#".repeat(filled),
-                "-".repeat(BAR_WIDTH - filled),
+                "%s %,d of %s, %,d failed",
+                ProgressLine.bar(ended, total),
                 ended,
                 total == 0 ? "?" : String.format(Locale.ROOT, "%,d", total),
                 failed);

@@ -60,10 +60,15 @@ public final class Replies {
             System.out.println();
         }
         reply.writes().forEach(write -> System.out.println("Wrote " + write.key() + ", version " + write.version()));
-        if (!reply.result().isEmpty()) {
-            System.out.println("Result: " + reply.result().stripTrailing());
+        printResultAndLog(record);
+    }
+
+    static void printResultAndLog(JsonNode record) {
+        String result = record.path("result").asText("");
+        if (!result.isEmpty()) {
+            System.out.println("Result: " + result.stripTrailing());
         }
-        String log = reply.json().path("log").asText("");
+        String log = record.path("log").asText("");
         if (!log.isEmpty()) {
             System.out.println("Log:\n" + log.stripTrailing());
         }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The smallest effect handler: it commits to {@link LocalObjects}, and runs a function again if that conflicts. Any thread may call it. */
 public final class LocalRunner {
@@ -34,11 +35,13 @@ public final class LocalRunner {
     public record Result(Outcome outcome, ResourceUsage usage, List<Effect> effects, List<Integer> continuationBytes) {}
 
     private final LoadedFunction function;
+    private final @Nullable LocalWorkflow workflow;
     private final LocalObjects objects;
     private final boolean moving;
     private final boolean mayReuse;
 
-    private LocalRunner(LoadedFunction function, LocalObjects objects, boolean moving, boolean mayReuse) {
+    private LocalRunner(LoadedFunction function, LocalObjects objects, boolean moving, boolean mayReuse, @Nullable LocalWorkflow workflow) {
+        this.workflow = workflow;
         this.function = function;
         this.objects = objects;
         this.moving = moving;
@@ -46,17 +49,22 @@ public final class LocalRunner {
     }
 
     public static LocalRunner inPlace(LoadedFunction function, LocalObjects objects) {
-        return new LocalRunner(function, objects, false, false);
+        return new LocalRunner(function, objects, false, false, null);
     }
 
     /** At every effect, encodes the continuation and carries on from those bytes in another instance. */
     public static LocalRunner moving(LoadedFunction function, LocalObjects objects) {
-        return new LocalRunner(function, objects, true, false);
+        return new LocalRunner(function, objects, true, false, null);
     }
 
     /** Also makes the function's optional renditions, as a cluster does whose intermediates are on. None is kept. */
     public LocalRunner withReuse() {
-        return new LocalRunner(function, objects, moving, true);
+        return new LocalRunner(function, objects, moving, true, workflow);
+    }
+
+    /** Lets it checkpoint, call and sleep. Nothing else may write to the objects meanwhile, since a step is never run again. */
+    public LocalRunner within(LocalWorkflow tree) {
+        return new LocalRunner(function, objects, moving, mayReuse, tree);
     }
 
     public Result run(String arguments) {
@@ -69,6 +77,9 @@ public final class LocalRunner {
             Step.Finished end = onGuestThread(
                     () -> handler.handle(function.start(inputs.reusing(mayReuse), limits, RunSupervisor.UNBOUNDED)));
             if (handler.transaction.commit(end.outcome())) {
+                if (workflow != null && end.outcome() instanceof Outcome.Succeeded) {
+                    workflow.noteCommitted(handler.effectsOfStep());
+                }
                 return new Result(end.outcome(), end.usage(), handler.effects, handler.sizes);
             }
         }
@@ -91,7 +102,8 @@ public final class LocalRunner {
         private final int depth;
         private final List<Effect> effects = new ArrayList<>();
         private final List<Integer> sizes = new ArrayList<>();
-        private final LocalTransaction transaction = new LocalTransaction(objects);
+        private LocalTransaction transaction = new LocalTransaction(objects);
+        private int effectsOfEarlierSteps;
 
         Handler(Limits limits, int depth) {
             this.depth = depth;
@@ -112,6 +124,7 @@ public final class LocalRunner {
                 EffectAnswer answer = switch (yielded.effect()) {
                     case Effect.Fork fork -> runInTurn(fork, yielded.rest());
                     case Effect.OpenRendition open when open.function().isEmpty() -> render(open);
+                    case Effect.Checkpoint checkpoint when workflow != null && depth == 0 -> commitAndWait(workflow, checkpoint);
                     case Effect other -> transaction.answer(other);
                 };
                 step = yielded.rest().resume(answer);
@@ -120,6 +133,25 @@ public final class LocalRunner {
                 return finished;
             }
             throw new IllegalStateException("the run was abandoned: " + step);
+        }
+
+        List<Effect> effectsOfStep() {
+            return effects.subList(effectsOfEarlierSteps, effects.size());
+        }
+
+        private EffectAnswer commitAndWait(LocalWorkflow tree, Effect.Checkpoint checkpoint) {
+            if (!transaction.commit(new Outcome.Succeeded("", ""))) {
+                throw new IllegalStateException("something else has written while a workflow ran");
+            }
+            tree.noteCommitted(effectsOfStep());
+            effectsOfEarlierSteps = effects.size();
+            transaction = new LocalTransaction(objects);
+            return tree.await(
+                    checkpoint,
+                    function,
+                    (child, inputs) -> new LocalRunner(child, objects, moving, mayReuse, tree)
+                            .run(inputs, limits)
+                            .outcome());
         }
 
         private EffectAnswer render(Effect.OpenRendition open) {

@@ -62,7 +62,7 @@ public final class Console {
 
     /** They become one module, in this order. */
     private static final List<String> SCRIPTS =
-            List.of("elements.js", "nodes.js", "functions.js", "journey.js", "main.js");
+            List.of("elements.js", "nodes.js", "functions.js", "workflows.js", "journey.js", "main.js");
 
     private static final String HTML = "text/html; charset=utf-8";
     private static final String NOTHING_FROM_OUTSIDE =

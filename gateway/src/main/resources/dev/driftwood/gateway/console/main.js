@@ -1,5 +1,6 @@
 const REPLY_TIMEOUT_MS = 8000;
 const SHOWN_FAILURES = 20;
+const SHOWN_WORKFLOWS = 50;
 
 // The token is kept in this variable alone. Stored objects share this page's origin, and so would share its storage.
 let token = "";
@@ -17,11 +18,15 @@ function logOut(reason) {
   $("#summary").textContent = reason;
 }
 
-async function get(path) {
-  const sentToken = token;
-  const {reply, body} = await fetch(path, {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REPLY_TIMEOUT_MS)})
+function send(path, request = {}) {
+  return fetch(path, {...request, headers: {...request.headers, Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REPLY_TIMEOUT_MS)})
     .then(async reply => ({reply, body: await reply.json()}))
     .catch(() => Promise.reject(new Error("This node does not answer. Any other serves the console too.")));
+}
+
+async function get(path) {
+  const sentToken = token;
+  const {reply, body} = await send(path);
   if ((reply.status === 401 || reply.status === 403) && sentToken === token) logOut(body.error.message);
   if (!reply.ok) throw new Error(body.error.message);
   return body;
@@ -72,8 +77,10 @@ const refreshNodes = keepFresh("nodes", () => 2000, () => Promise.all([get("/v1/
 
 // These ask every shard, which wakes the idle ones, so a large cluster is asked less often.
 const surveyInterval = () => Math.max(10_000, 20 * shards);
+const refreshWorkflows = keepFresh("workflows", surveyInterval, () => get(`/v1/workflows?limit=${SHOWN_WORKFLOWS}`), drawWorkflows);
 const refreshers = [
   refreshNodes,
+  refreshWorkflows,
   keepFresh("calls", () => 5000, () => get("/v1/statistics"), loaded => drawStatistics(statistics = loaded)),
   keepFresh("failures", surveyInterval, () => Promise.all([get(`/v1/invocations?state=failed&limit=${SHOWN_FAILURES}`), get("/v1/statistics")]),
     ([recorded, remembered]) => drawFailures(recorded, remembered)),
@@ -113,6 +120,25 @@ $("#lookup form").onsubmit = event => {
   history.replaceState(null, "", `#${encodeURIComponent(event.target.invocation.value)}`);
   showJourney();
 };
+
+// A token that may look but not change stays logged in. Resolves to whether the request was accepted.
+async function changeWorkflow(path, request) {
+  const refusal = await send(path, request).then(({reply, body}) => reply.ok ? "" : body.error.message, error => error.message);
+  show("#workflow-refusal", refusal);
+  refreshWorkflows();
+  return !refusal;
+}
+
+// The id stays until the start is accepted or edited, so pressing again after a lost reply starts no second workflow.
+let startsId = newWorkflowId();
+$("#workflows-panel form").oninput = () => startsId = newWorkflowId();
+$("#workflows-panel form").onsubmit = async event => {
+  event.preventDefault();
+  const {function: name, arguments: body} = event.target.elements;
+  const request = {method: "POST", body: body.value, headers: {"Idempotency-Key": startsId}};
+  if (await changeWorkflow(`/v1/functions/${encodeURIComponent(name.value.trim())}/workflows`, request)) startsId = newWorkflowId();
+};
+$("#workflows").onclick = ({target: {dataset: {method, path}}}) => path && changeWorkflow(path, {method});
 onhashchange = showJourney;
 $("main").addEventListener("click", ({target}) => target.hash === location.hash && showJourney());
 $("#period").onchange = () => statistics && drawStatistics(statistics);

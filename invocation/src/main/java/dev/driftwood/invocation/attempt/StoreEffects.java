@@ -114,6 +114,14 @@ public final class StoreEffects {
         return found(stateOf(key, name -> store.lookUp(name, patience(0))));
     }
 
+    /** Nothing once that version has been replaced. */
+    public Optional<String> etagOf(String key, long version) {
+        return stateOf(key, name -> store.lookUp(name, patience(0)))
+                .flatMap(KeyState::current)
+                .filter(object -> object.version() == version)
+                .map(object -> object.etag());
+    }
+
     TurnAnswer<StoredKey> lookUpInTurn(String key, KeyTurn turn) {
         return stateOf(key, name -> store.lookUpInTurn(name, turn, patience(0)).map(state -> found(Optional.of(state))))
                 .orElseGet(() -> new TurnAnswer.Granted<>(StoredKey.getDefaultInstance()));

@@ -104,17 +104,23 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
         if (!grants.mayRead(open.key())) {
             return EffectAnswer.Declined.because("the function " + open.function() + " may not read " + open.key());
         }
+        // Nothing waits for a call that is no rendition, so what it opens by name can be the very rendition that a URL gives.
+        Optional<String> etagAsForUrl = request.hasCapture() || open.function().isEmpty()
+                ? Optional.empty()
+                : store.etagOf(open.key(), source.version());
         return await(
                 RenditionOrder.newBuilder()
                         .setCode(grants.applyTo(code.get()))
                         .setArguments(open.arguments().json())
+.setIsOpenedByCall(etagAsForUrl.isPresent())
                         .setCapture(OutputCapture.newBuilder()
                                 .setOutput(open.arguments().output())
                                 .setSource(open.key())
                                 .setSourceVersion(source.version())
                                 .setSourceSize(source.size())
                                 .setSourceModifiedMillis(source.modifiedMillis())
-                                .setDepth(request.getCapture().getDepth() + 1)
+                                .setSourceEtag(etagAsForUrl.orElse(""))
+.setDepth(etagAsForUrl.isPresent() ? 0 : request.getCapture().getDepth() + 1)
                                 .setMayReuse(renditions.mayReuse(request))
                                 .setOnlyForSend(renditions.mayReuse(request) ? 0 : request.getSeed()))
                         .build(),

@@ -3,6 +3,7 @@ package dev.driftwood.lab.client;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +32,7 @@ public final class ClusterPopulator {
     public void deploy(Map<String, Path> modules) {
         Parallel.map(modules.entrySet(), AT_ONCE, module -> {
             byte[] wasm = Folders.readBytes(module.getValue());
-            return send(node -> node.deploy(module.getKey(), wasm));
+            return send(node -> node.deploy(module.getKey(), wasm, Checkout.limitsOfShipped(module.getKey())));
         });
     }
 
