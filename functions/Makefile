@@ -70,7 +70,7 @@ INCLUDES_video := ffmpeg openh264
 DECODER_CHECKS := $(BUILD)/checks/hevc_still $(BUILD)/checks/clip_frames
 
 .PHONY: all sdk scripts native tested prefixes
-all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm
+all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/chaos/workflow.wasm
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 scripts: $(BUILD)/sdk/javascript.wasm $(BUILD)/sdk/javascript-pictures.wasm
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
@@ -172,7 +172,7 @@ $(BUILD)/sdk/javascript-pictures.wasm: $(wildcard javascript/*) $(BUILD)/sdk/lib
 	  /usr/share/doc/fonts-dejavu-core/copyright) >$(@:.wasm=.copyright)
 
 # What the history checker and the benchmarks deploy.
-$(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm: $(BUILD)/%.wasm: %.c $(RULES)
+$(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/chaos/workflow.wasm: $(BUILD)/%.wasm: %.c $(RULES)
 	mkdir -p $(@D)
 	sdk/cc $(CFLAGS) $< -o $@
 

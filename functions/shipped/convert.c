@@ -17,7 +17,7 @@
 enum { MAX_FILE_BYTES = 256 << 20, MAX_PARTS = 2048, MAX_PACKETS = 1 << 22, MAX_BYTES_OF_NAMES = 700 << 10 };
 
 // A part takes about as long as two seconds of 1080p do on their way to 720p. Encoding a pixel costs several times as much as decoding one.
-enum { COST_OF_ENCODING = 3, USUAL_COST = 30 * (1920 * 1080 + COST_OF_ENCODING * 1280 * 720), MOST_SEGMENTS_OF_PART = 8 };
+enum { COST_OF_ENCODING = 3, USUAL_COST = 30 * (1920 * 1080 + COST_OF_ENCODING * 1280 * 720), MOST_SEGMENTS_OF_PART = 4 };
 
 // The loudness of so much is measured in one step.
 enum { MEASURED_MS = 60000 };

@@ -1,6 +1,7 @@
 package dev.driftwood.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.client.NodeClient;
@@ -13,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -104,6 +106,11 @@ class ExampleSiteTest {
         assertThat(seen.at("/interrupted/rows/0").asText()).contains("photo.jpg", "left during this upload");
         assertThat(seen.path("photo").asText()).contains("1600 × 1200", "/v1/render/thumbnail/", "width=1280");
         assertThat(seen.path("clip").asText()).contains("320 × 240", "/v1/render/stream/");
+        NodeClient owner = TERMINAL.cluster().clients().getFirst();
+        String id = seen.path("clip").asText().replaceFirst("(?s).*/gallery-clips/([^?]+).*", "$1");
+        String download = await().atMost(Duration.ofMinutes(2))
+                .until(() -> ExternalCommand.of("curl", "--silent", address + "/api/items/" + id + "/facts").run(), facts -> facts.contains("download"));
+        assertThat(owner.send("GET", Json.parse(download).path("download").asText()).header("Content-Type")).contains("video/mp4");
     }
 
     @Test

@@ -46,16 +46,6 @@ class PlayableClipsTest {
         return bench.render("-i " + clip + " -vf 'select=eq(n\\," + number + ")'");
     }
 
-    /** A gap or a click spoils the few milliseconds that hold it. AAC itself dips to about 20 dB. */
-    private static void assertSameSoundThroughout(double[] heard, double[] expected, int lengthMs) {
-        for (int ms = 50; ms < lengthMs - 50; ms += 5) {
-            int from = ms * Sounds.SAMPLES_PER_MS;
-            assertThat(Sounds.signalToNoiseDb(heard, expected, from, from + 5 * Sounds.SAMPLES_PER_MS))
-                    .as("at %d ms", ms)
-                    .isGreaterThan(15);
-        }
-    }
-
     @Test
     void anMp4HasTheFramesAndTheSoundOfItsExcerptUprightWithItsIndexFirst() {
         bench.rotate("clip.mp4", 90, "turned.mp4");
@@ -68,7 +58,7 @@ class PlayableClipsTest {
                 .isEqualTo("h264,128,192,2.000000\naac,2.000000");
         frame("out.mp4", 0).assertLooksLike(frame("turned.mp4", 30));
         frame("out.mp4", 49).assertLooksLike(frame("turned.mp4", 79));
-        assertSameSoundThroughout(
+        Sounds.assertSameThroughout(
                 Sounds.listen(bench, "out.mp4", "anull"), Sounds.listen(bench, "clip.mp4", "atrim=start=1.2"), 2000);
     }
 
@@ -150,7 +140,7 @@ class PlayableClipsTest {
         for (int number : List.of(0, 99, 100, 224)) {
             frame("whole.ts", number).assertLooksLike(frame("source", number));
         }
-        assertSameSoundThroughout(
+        Sounds.assertSameThroughout(
                 player.soundtrackOf("whole.ts", times[0]),
                 player.soundtrackOf("source", player.timesOf("source", "v")[0]),
                 8950);

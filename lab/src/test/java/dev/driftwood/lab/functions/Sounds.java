@@ -1,5 +1,7 @@
 package dev.driftwood.lab.functions;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
@@ -14,6 +16,16 @@ final class Sounds {
         bench.ffmpeg("-i " + file + " -vn -af " + filter + " -ac 2 -ar 8000 -f f64be heard");
         var heard = ByteBuffer.wrap(bench.read("heard")).asDoubleBuffer();
         return IntStream.range(0, heard.remaining()).mapToDouble(heard::get).toArray();
+    }
+
+    /** A gap or a click spoils the few milliseconds that hold it. AAC itself dips to about 20 dB. */
+    static void assertSameThroughout(double[] heard, double[] expected, int lengthMs) {
+        for (int ms = 50; ms < lengthMs - 50; ms += 5) {
+            int from = ms * SAMPLES_PER_MS;
+            assertThat(signalToNoiseDb(heard, expected, from, from + 5 * SAMPLES_PER_MS))
+                    .as("at %d ms", ms)
+                    .isGreaterThan(15);
+        }
     }
 
     static double signalToNoiseDb(double[] heard, double[] expected, int from, int to) {

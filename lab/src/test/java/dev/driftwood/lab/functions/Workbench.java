@@ -17,6 +17,8 @@ import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.continuation.local.LocalWorkflow;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -97,10 +99,7 @@ final class Workbench {
     }
 
     Ran run(String function, String arguments, long memoryBytes) {
-        var objects = new LocalObjects();
-        for (String name : shell("ls").lines().toList()) {
-            objects.put(BUCKET + "/" + name, read(name));
-        }
+        LocalObjects objects = objects();
         Limits usual = Limits.DEFAULT;
         var limits = new Limits(memoryBytes, usual.cpu(), usual.outputBytes(), usual.writtenBytes(), usual.effects());
         var result = setUp.apply(
@@ -115,6 +114,30 @@ final class Workbench {
             }
         }
         return new Ran(result.outcome(), result.effects(), result.continuationBytes());
+    }
+
+    /** Afterwards the folder has every object that the workflow has left, whatever its end. */
+    Ran runWorkflow(String function, String arguments) {
+        LocalObjects objects = objects();
+        var workflow = new LocalWorkflow(Instant.EPOCH, _ -> Optional.empty());
+        var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
+                .within(workflow)
+                .run(json(arguments));
+        for (Effect effect : workflow.committedEffects()) {
+            if (effect instanceof Effect.Write write && objects.get(write.key()).isPresent()) {
+                Folders.create(root.resolve(write.key()).resolveSibling(""));
+                save(objects, write.key());
+            }
+        }
+        return new Ran(result.outcome(), workflow.committedEffects(), result.continuationBytes());
+    }
+
+    private LocalObjects objects() {
+        var objects = new LocalObjects();
+        for (String name : shell("ls").lines().toList()) {
+            objects.put(BUCKET + "/" + name, read(name));
+        }
+        return objects;
     }
 
     /** Runs a function that writes {@code b/output}, and requires the same bytes of its native build. */

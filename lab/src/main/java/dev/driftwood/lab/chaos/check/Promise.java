@@ -11,6 +11,7 @@ public enum Promise {
     RIGHT_RESULT("a function's result and writes are what its code and its reads imply"),
     TRIGGERED("a trigger acts on each version under its prefix exactly once, unless a delete comes first"),
     JOB_ONCE("a job acts exactly once on each object that was there when it started, and on no later one"),
+    STEP_ONCE("a workflow ends, and commits each step of its own and of its children once, in order"),
     NOTIFIED("every outcome's notice arrives, under one id, and none arrives for work that was not done"),
     ALIKE("a group's replicas have the same state, and their logs name the voters that the map names"),
     ANSWER("an accepted invocation ends within 30 s of a majority being reachable"),

@@ -87,6 +87,7 @@ public record Verdict(
                         && saturations.stream().noneMatch(busy -> busy.span().overlaps(span))));
         violations.addAll(TriggerCheck.lateAmong(calls, conditions, saturations));
         violations.addAll(JobCheck.of(calls, history.all(Event.Notice.class)));
+        history.all(Event.Workflow.class).forEach(run -> WorkflowCheck.of(run).ifPresent(violations::add));
         violations.addAll(BucketCheck.of(calls, accesses));
         violations.addAll(LockCheck.of(invocations));
         violations.addAll(ReplicaCheck.of(history.all(Event.Replica.class), audited));

@@ -11,6 +11,7 @@ import java.util.Map;
     @JsonSubTypes.Type(Event.Node.class),
     @JsonSubTypes.Type(Event.Call.class),
     @JsonSubTypes.Type(Event.Notice.class),
+    @JsonSubTypes.Type(Event.Workflow.class),
     @JsonSubTypes.Type(Event.Incident.class),
     @JsonSubTypes.Type(Event.Placement.class),
     @JsonSubTypes.Type(Event.Saturation.class),
@@ -27,6 +28,25 @@ public sealed interface Event {
 
     /** A node posted the outcome of a job's invocation for an object, and the receiver took it or refused it. */
     record Notice(long time, String id, Request.Tally about, String state, boolean taken) implements Event {}
+
+    /**
+     * What the clients saw of one workflow, from its first start until the audit.
+     *
+     * @param endings each different end that was reported: a state, with the result or the error
+     * @param linesAtFirstEnding how long its log was once an end had been reported
+     * @param lines its log at the audit
+     */
+    record Workflow(
+            Span span,
+            String id,
+            boolean wasAccepted,
+            boolean mayBeCancelled,
+            List<String> endings,
+            int linesAtFirstEnding,
+            List<String> lines)
+            implements Event {
+        public static final String ABSENT = "absent";
+    }
 
     /** Something that a node did by itself and must not, such as dying. */
     record Incident(long time, String node, String what) implements Event {}

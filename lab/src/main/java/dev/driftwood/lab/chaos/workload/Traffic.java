@@ -23,5 +23,7 @@ public enum Traffic {
     /** Most are mixed. The others race for a lock, to end one multipart upload, or to write to a bucket as it is deleted. */
     RACES,
     /** Half are mixed. The others transfer between accounts while an onlooker reads those, or sum the accounts under a lock. */
-    ACCOUNTS
+    ACCOUNTS,
+    /** Most are mixed. A few start a workflow that sleeps and has children, and some of those cancel it. */
+    WORKFLOWS
 }

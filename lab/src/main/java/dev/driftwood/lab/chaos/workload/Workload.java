@@ -82,12 +82,14 @@ public final class Workload {
     private volatile @Nullable AdminWorkload administration;
     private volatile @Nullable TriggerWorkload tallies;
     private volatile @Nullable JobWorkload jobs;
+    private final WorkflowWorkload workflows;
 
     public Workload(Clients clients, Corpus corpus, long seed) {
         this.clients = clients;
         this.corpus = corpus;
         this.shipped = new ShippedFunctionCalls(corpus);
         this.seed = seed;
+        this.workflows = new WorkflowWorkload(clients, keys.bucket());
     }
 
     /** Deploys the functions and uploads the media. Every node must be up. */
@@ -97,6 +99,9 @@ public final class Workload {
         if (traffic == Traffic.RACES) {
             modules.put(Request.Invoke.COUNTER, RaceWorkload.compileCounter(scratch));
         }
+        if (traffic == Traffic.WORKFLOWS) {
+ modules.put(WorkflowWorkload.FUNCTION, WorkflowWorkload.module());
+}
         List<Target> nodes = clients.all();
         var turn = new AtomicInteger();
         Parallel.forEach(modules.entrySet(), (Map.Entry<String, Path> module) -> {
@@ -153,6 +158,7 @@ public final class Workload {
                     case OUTAGE -> administer(name, current, own);
                     case TRIGGERS -> trigger(name, current, own);
                     case JOBS -> startJob(name, current, own);
+                    case WORKFLOWS -> startWorkflow(name, current, own);
                     case RACES -> race(name, current, own);
                     case ACCOUNTS -> keepAccounts(name, current, own);
                     case VIRAL -> new ViralWorkload(clients, this::newId, name, current, own).run();
@@ -256,6 +262,7 @@ public final class Workload {
         Span audited = new FinalAudit(clients, shipped::inspect).of(ids, keys.used(), prefixes);
         Optional.ofNullable(tallies).ifPresent(kept -> kept.audit(keys.used()));
         Optional.ofNullable(jobs).ifPresent(JobWorkload::audit);
+        workflows.audit();
         return new Span(audited.start(), Span.now());
     }
 
@@ -333,6 +340,14 @@ public final class Workload {
     private void startJob(String name, Keys keys, SplittableRandom random) {
         if (random.nextInt(100) < 3) {
             Objects.requireNonNull(jobs).run("job-" + name, keys, random);
+        } else {
+            runErrand(name, keys, random);
+        }
+    }
+
+    private void startWorkflow(String name, Keys keys, SplittableRandom random) {
+        if (random.nextInt(100) < 10) {
+            workflows.run("workflow-" + name, random);
         } else {
             runErrand(name, keys, random);
         }
