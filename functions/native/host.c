@@ -144,6 +144,9 @@ int dw_host_delete(const char *, size_t, int64_t condition) {
   return DW_HOST_CONDITION_FAILED;
 }
 
+int dw_host_checkpoint(int64_t, const char *, size_t, uint32_t *) { dw_fail("rejected", "a native program cannot be a workflow"); }
+void dw_host_take_results(void *) {}
+
 void dw_host_require_room(int64_t, size_t) {}
 
 void dw_host_fail(const char *code, size_t code_length, const char *message, size_t message_length) {

@@ -109,8 +109,13 @@ class ExampleSiteTest {
         NodeClient owner = TERMINAL.cluster().clients().getFirst();
         String id = seen.path("clip").asText().replaceFirst("(?s).*/gallery-clips/([^?]+).*", "$1");
         String download = await().atMost(Duration.ofMinutes(2))
-                .until(() -> ExternalCommand.of("curl", "--silent", address + "/api/items/" + id + "/facts").run(), facts -> facts.contains("download"));
-        assertThat(owner.send("GET", Json.parse(download).path("download").asText()).header("Content-Type")).contains("video/mp4");
+                .until(
+                        () -> ExternalCommand.of("curl", "--silent", address + "/api/items/" + id + "/facts")
+                                .run(),
+                        facts -> facts.contains("download"));
+        assertThat(owner.send("GET", Json.parse(download).path("download").asText())
+                        .header("Content-Type"))
+                .contains("video/mp4");
     }
 
     @Test

@@ -9,10 +9,10 @@ import dev.driftwood.client.DriftwoodException;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Workflow;
 import dev.driftwood.client.Workflows;
+import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
-import dev.driftwood.lab.client.Retrying;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +53,15 @@ class WorkflowCommandsTest {
         TERMINAL.succeeds("build", folder.resolve("steps.c").toString(), "-o", module);
         TERMINAL.succeeds("deploy", "steps", module);
         String clip = folder.resolve("clip.mkv").toString();
-        ExternalCommand.of("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=s=128x96:d=10[out0];sine=d=10[out1]", clip)
+        ExternalCommand.of(
+                        "ffmpeg",
+                        "-v",
+                        "error",
+                        "-f",
+                        "lavfi",
+                        "-i",
+                        "testsrc=s=128x96:d=10[out0];sine=d=10[out1]",
+                        clip)
                 .run();
         TERMINAL.succeeds("put", "flows/clip", clip);
     }
@@ -68,7 +76,8 @@ class WorkflowCommandsTest {
     }
 
     private static Workflows library() {
-        List<URI> nodes = TERMINAL.cluster().clients().stream().map(NodeClient::url).toList();
+        List<URI> nodes =
+                TERMINAL.cluster().clients().stream().map(NodeClient::url).toList();
         return DriftwoodClient.of(nodes, node().token()).workflows();
     }
 
@@ -86,7 +95,10 @@ class WorkflowCommandsTest {
         assertThat(TERMINAL.fails("workflow", "start", "steps", arguments, "--key", "mended", "--watch"))
                 .contains("not_found", "workflow show mended");
         assertThat(TERMINAL.succeeds("workflow", "show", "mended").out()).contains("failed", "flows/late");
-        await().atMost(PATIENCE).until(() -> TERMINAL.succeeds("workflow", "list", "--state", "failed").out().contains("mended"));
+        await().atMost(PATIENCE)
+                .until(() -> TERMINAL.succeeds("workflow", "list", "--state", "failed")
+                        .out()
+                        .contains("mended"));
 
         put("flows/late");
         TERMINAL.succeeds("workflow", "retry", "mended");
@@ -98,8 +110,10 @@ class WorkflowCommandsTest {
 
     @Test
     void aSleeperIsCancelledAndAnUnknownIdIsNamed() {
-        String id = TERMINAL.succeeds("workflow", "start", "steps", FOR_A_DAY).out().strip();
-        await().atMost(PATIENCE).until(() -> TERMINAL.succeeds("workflow", "show", id).out().contains("sleeps until"));
+        String id =
+                TERMINAL.succeeds("workflow", "start", "steps", FOR_A_DAY).out().strip();
+        await().atMost(PATIENCE)
+                .until(() -> TERMINAL.succeeds("workflow", "show", id).out().contains("sleeps until"));
         TERMINAL.succeeds("workflow", "cancel", id);
 
         assertThat(TERMINAL.fails("workflow", "watch", id)).contains("was cancelled");
@@ -119,7 +133,14 @@ class WorkflowCommandsTest {
                 """.formatted(FOR_A_DAY);
         String library = Checkout.root().resolve("client/node/index.js").toString();
 
-        assertThat(ExternalCommand.of("node", "--input-type=module", "--eval", script, library, node().url().toString(), node().token())
+        assertThat(ExternalCommand.of(
+                                "node",
+                                "--input-type=module",
+                                "--eval",
+                                script,
+                                library,
+                                node().url().toString(),
+                                node().token())
                         .run())
                 .isEqualTo("cancelled 409 undefined\n");
     }
@@ -130,23 +151,49 @@ class WorkflowCommandsTest {
         assertThat(library().await("shown").state()).isEqualTo(Workflow.State.FAILED);
         put("flows/later");
 
-        String script = Checkout.root().resolve("lab/src/test/clients/console_workflows.py").toString();
-        ExternalCommand.of("env", "DRIFTWOOD_TOKEN=" + node().token(), "/usr/bin/python3", "-B", script, node().url().toString(), "steps", FOR_A_DAY, "shown")
+        String script = Checkout.root()
+                .resolve("lab/src/test/clients/console_workflows.py")
+                .toString();
+        ExternalCommand.of(
+                        "env",
+                        "DRIFTWOOD_TOKEN=" + node().token(),
+                        "/usr/bin/python3",
+                        "-B",
+                        script,
+                        node().url().toString(),
+                        "steps",
+                        FOR_A_DAY,
+                        "shown")
                 .run();
 
         assertThat(library().await("shown").state()).isEqualTo(Workflow.State.SUCCEEDED);
-        await().atMost(PATIENCE).until(() -> library().list(Optional.of(Workflow.State.CANCELLED), Optional.of("steps"), 10, Optional.empty())
-                .workflows().stream().anyMatch(each -> each.id().startsWith("console-")));
+        await().atMost(PATIENCE)
+                .until(() -> library()
+                        .list(Optional.of(Workflow.State.CANCELLED), Optional.of("steps"), 10, Optional.empty())
+                        .workflows()
+                        .stream()
+                        .anyMatch(each -> each.id().startsWith("console-")));
     }
 
     @Test
     void convertLeavesOnlyItsOutputAndNoPartEvenIfItIsCancelled() throws DriftwoodException, InterruptedException {
-        JsonNode made = TERMINAL.succeeds("workflow", "start", "convert", "--watch", "{\"source\": \"flows/clip\", \"output\": \"flows/mp4/whole.mp4\", \"max_side\": 128}")
+        JsonNode made = TERMINAL.succeeds(
+                        "workflow",
+                        "start",
+                        "convert",
+                        "--watch",
+                        "{\"source\": \"flows/clip\", \"output\": \"flows/mp4/whole.mp4\", \"max_side\": 128}")
                 .json();
         assertThat(made.path("frames").asInt()).isEqualTo(250);
 
-        library().start("convert", Map.of("source", "flows/clip", "output", "flows/mp4/cut.mp4", "max_side", 128), "cut");
-        await().atMost(PATIENCE).pollInterval(Duration.ofMillis(5)).until(() -> library().find("cut").orElseThrow().endedChildren() > 1);
+        library()
+                .start(
+                        "convert",
+                        Map.of("source", "flows/clip", "output", "flows/mp4/cut.mp4", "max_side", 128),
+                        "cut");
+        await().atMost(PATIENCE)
+                .pollInterval(Duration.ofMillis(5))
+                .until(() -> library().find("cut").orElseThrow().endedChildren() > 1);
         library().cancel("cut");
         library().await("cut");
 
@@ -155,9 +202,17 @@ class WorkflowCommandsTest {
 
     @Test
     void aViewerNeedsNoSegmentEncodedOnceThatHasBeenDoneAhead() {
-        assertThat(TERMINAL.succeeds("workflow", "start", "stream", "--watch", "{\"source\": \"flows/clip\", \"ahead\": true}").out())
+        assertThat(TERMINAL.succeeds(
+                                "workflow",
+                                "start",
+                                "stream",
+                                "--watch",
+                                "{\"source\": \"flows/clip\", \"ahead\": true}")
+                        .out())
                 .isEqualTo("{\"segments\": 5}");
-        String playlist = TERMINAL.succeeds("url", "stream", "{\"source\": \"flows/clip\", \"format\": \"m3u8\"}").out().strip();
+        String playlist = TERMINAL.succeeds("url", "stream", "{\"source\": \"flows/clip\", \"format\": \"m3u8\"}")
+                .out()
+                .strip();
         List<String> segments = linksIn(linksIn(playlist).getFirst());
         long before = computedRenditions();
 
@@ -171,7 +226,9 @@ class WorkflowCommandsTest {
 
     private static long computedRenditions() {
         return TERMINAL.cluster().clients().stream()
-                .flatMap(each -> Retrying.untilOk(PATIENCE, () -> each.send("GET", "/metrics")).text().lines())
+                .flatMap(each -> Retrying.untilOk(PATIENCE, () -> each.send("GET", "/metrics"))
+                        .text()
+                        .lines())
                 .filter(line -> line.startsWith("driftwood_renditions_computed_total "))
                 .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
                 .sum();

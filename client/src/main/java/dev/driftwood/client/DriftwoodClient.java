@@ -218,7 +218,14 @@ public final class DriftwoodClient {
     }
 
     /** Resends a request that is safe to repeat until it has a record for an answer. Only one that creates has headers. */
-    JsonNode change(String method, String path, BodyPublisher body, String id, RetrySchedule retries, String[] firstHeaders, String... headers)
+    JsonNode change(
+            String method,
+            String path,
+            BodyPublisher body,
+            String id,
+            RetrySchedule retries,
+            String[] firstHeaders,
+            String... headers)
             throws DriftwoodException, InterruptedException {
         boolean mayBeAccepted = false;
         int first = firstHeardNode(retries);
@@ -274,8 +281,7 @@ public final class DriftwoodClient {
         for (int node = firstHeardNode(retries); ; node++) {
             RefusedException last;
             try {
-                Reply reply = exchange(
-                        node, retries, "GET", path, BodyPublishers.noBody());
+                Reply reply = exchange(node, retries, "GET", path, BodyPublishers.noBody());
                 if (reply.hasRecord() || reply.status() == 404) {
                     return Optional.of(reply).filter(Reply::hasRecord).map(Reply::json);
                 }
@@ -320,8 +326,9 @@ public final class DriftwoodClient {
                 .exchange(method, path, body, BodyHandlers.ofByteArray(), () -> leaves(node, retries), headers);
         watchOf(node).heard();
         JsonNode json = JsonText.parse(response.text())
-                .filter(parsed ->
-                        parsed.has("state") || parsed.has("workflows") || parsed.at("/error/code").isTextual())
+                .filter(parsed -> parsed.has("state")
+                        || parsed.has("workflows")
+                        || parsed.at("/error/code").isTextual())
                 .orElseThrow(() -> new IOException(url + " answered " + response.status() + ", but is no node"));
         long retryAfter = response.header("Retry-After")
                 .filter(seconds -> seconds.matches("\\d{1,4}"))

@@ -101,7 +101,8 @@ public final class Workflows {
     }
 
     private Workflow change(String method, String path, String id) throws DriftwoodException, InterruptedException {
-        return new Workflow(client.change(method, path, BodyPublishers.noBody(), id, client.newSchedule(), new String[0]));
+        return new Workflow(
+                client.change(method, path, BodyPublishers.noBody(), id, client.newSchedule(), new String[0]));
     }
 
     private static String pathOf(String id) {

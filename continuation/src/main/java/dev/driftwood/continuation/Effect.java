@@ -1,7 +1,7 @@
 package dev.driftwood.continuation;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Optional;
 
 /**

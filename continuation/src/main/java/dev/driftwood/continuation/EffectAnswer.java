@@ -1,9 +1,9 @@
 package dev.driftwood.continuation;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
 /** The result of an {@link Effect}. Each effect says which answers fit it. */

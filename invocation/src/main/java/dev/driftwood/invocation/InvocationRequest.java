@@ -62,6 +62,8 @@ public record InvocationRequest(
      * are new work, or one call could multiply itself without limit.
      */
     boolean isPartOfAdmittedCall() {
-        return rendition.filter(order -> order.getIsOpenedByCall() || order.getCapture().getDepth() == 1).isPresent();
+        return rendition
+                .filter(order -> order.getIsOpenedByCall() || order.getCapture().getDepth() == 1)
+                .isPresent();
     }
 }

@@ -8,22 +8,22 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RandomSeed;
 import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalWorkflow;
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.InvalidModuleException;
-import dev.driftwood.continuation.local.LocalWorkflow;
-import dev.driftwood.tooling.Checkout;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -80,7 +80,9 @@ public final class RunCommand implements Callable<Integer> {
         var files = new ObjectFolder(folder);
         var inputs = new RunInputs(arguments, RandomSeed.random(), Instant.now(), false);
         var workflow = new LocalWorkflow(inputs.time(), name -> fileOf(name).map(RunCommand::load));
-        LocalRunner.Result result = LocalRunner.moving(load(module), files.objects()).within(workflow).run(inputs, Limits.DEFAULT);
+        LocalRunner.Result result = LocalRunner.moving(load(module), files.objects())
+                .within(workflow)
+                .run(inputs, Limits.DEFAULT);
         files.save(workflow.committedEffects());
         for (int i = 0; trace && i < result.effects().size(); i++) {
             System.err.printf(
@@ -103,11 +105,13 @@ public final class RunCommand implements Callable<Integer> {
 
     private Optional<Path> fileOf(String function) {
         // A checkout and a release keep the shipped functions in different folders.
-        return Optional.ofNullable(others.get(function)).or(() -> Stream.of("build/functions", "functions")
-                .map(Checkout.root()::resolve)
-                .filter(Files::isDirectory)
-                .flatMap(shipped -> Stream.ofNullable(Checkout.modulesIn(shipped).get(function)))
-                .findFirst());
+        return Optional.ofNullable(others.get(function))
+                .or(() -> Stream.of("build/functions", "functions")
+                        .map(Checkout.root()::resolve)
+                        .filter(Files::isDirectory)
+                        .flatMap(shipped ->
+                                Stream.ofNullable(Checkout.modulesIn(shipped).get(function)))
+                        .findFirst());
     }
 
     private static LoadedFunction load(Path module) {

@@ -69,7 +69,10 @@ public final class InitCommand implements Runnable {
             Response response = sendUntilDecided(
                     TIME_TO_SERVE,
                     node -> node.withTimeout(ObjectParameter.TRANSFER_WAIT)
-                            .deploy(module.getKey(), Folders.readBytes(module.getValue()), Checkout.limitsOfShipped(module.getKey())));
+                            .deploy(
+                                    module.getKey(),
+                                    Folders.readBytes(module.getValue()),
+                                    Checkout.limitsOfShipped(module.getKey())));
             if (!response.ok()) {
                 throw new CommandException("the cluster is founded, but " + module.getKey() + " is not deployed: "
                         + response + "\nSee ./driftwood functions, and deploy what is missing from "

@@ -8,7 +8,6 @@ import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
-import java.io.Console;
 import java.math.BigDecimal;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;

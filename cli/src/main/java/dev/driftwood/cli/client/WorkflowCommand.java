@@ -57,7 +57,7 @@ public final class WorkflowCommand {
         return children + workflow.steps() + (workflow.steps() == 1 ? " step, " : " steps, ") + state;
     }
 
-    private abstract static class Subcommand extends ConnectedCommand {
+    abstract static class Subcommand extends ConnectedCommand {
         private String shown = "";
 
         abstract void runThrough(DriftwoodClient client) throws DriftwoodException, InterruptedException;
@@ -69,7 +69,8 @@ public final class WorkflowCommand {
             } catch (RefusedException e) {
                 throw new CommandException("refused: " + e.getMessage() + Replies.advice(e.status()), e);
             } catch (DriftwoodException e) {
-                throw new CommandException(e.getMessage() + "\nSee ./driftwood status, and ./driftwood workflow list.", e);
+                throw new CommandException(
+                        e.getMessage() + "\nSee ./driftwood status, and ./driftwood workflow list.", e);
             } catch (InterruptedException e) {
                 throw CommandException.interrupted(e);
             }
@@ -95,7 +96,7 @@ public final class WorkflowCommand {
         }
     }
 
-    private abstract static class OfOne extends Subcommand {
+    abstract static class OfOne extends Subcommand {
         @Parameters(index = "0", paramLabel = "ID", description = "As ./driftwood workflow list shows it.")
         String id = "";
 
@@ -117,12 +118,17 @@ public final class WorkflowCommand {
                 description = "A JSON object. Default: {}.")
         String arguments = "{}";
 
-        @Option(names = "--key", paramLabel = "ID", description = "Names the workflow, so that a resend starts it once.")
+        @Option(
+                names = "--key",
+                paramLabel = "ID",
+                description = "Names the workflow, so that a resend starts it once.")
         @Nullable
         String key;
 
         /** Saves a second command, so use it at a terminal. It is off because a workflow may take days (journal 4080). */
-        @Option(names = "--watch", description = "Show its progress until it ends, and print its result in place of its id.")
+        @Option(
+                names = "--watch",
+                description = "Show its progress until it ends, and print its result in place of its id.")
         boolean watches;
 
         /** Ends it sooner on a busy cluster, so use it when somebody waits. It is off because it delays other callers (journal 4080). */
@@ -156,7 +162,10 @@ public final class WorkflowCommand {
         }
     }
 
-    @Command(name = "watch", header = "Show a workflow's progress until it ends, and print its result. Exits with 1 unless it succeeded.")
+    @Command(
+            name = "watch",
+            header =
+                    "Show a workflow's progress until it ends, and print its result. Exits with 1 unless it succeeded.")
     static final class Watch extends OfOne {
         @Override
         void runThrough(DriftwoodClient client) throws DriftwoodException, InterruptedException {
@@ -198,7 +207,8 @@ public final class WorkflowCommand {
             List<Workflow> found = new ArrayList<>();
             Optional<String> next = Optional.empty();
             do {
-                Workflows.Page page = client.workflows().list(state, function, Math.min(PAGE, limit - found.size()), next);
+                Workflows.Page page =
+                        client.workflows().list(state, function, Math.min(PAGE, limit - found.size()), next);
                 found.addAll(page.workflows());
                 next = page.next();
             } while (next.isPresent() && found.size() < limit);

@@ -80,11 +80,13 @@ final class CheckpointCalls {
                 .exactText(call.u32(1), call.u32(2), Checkpoint.MAX_BYTES_OF_ALL_CHILDREN)
                 .filter(all -> all.endsWith("\0") && all.indexOf('\0') <= MAX_FUNCTION_CHARS)
                 .map(all -> List.of(all.substring(0, all.length() - 1).split("\0", -1)))
-                .orElseThrow(() -> GuestMemory.misuse("a call that is not UTF-8, or whose function's name is too long"));
+                .orElseThrow(
+                        () -> GuestMemory.misuse("a call that is not UTF-8, or whose function's name is too long"));
         List<String> arguments = texts.subList(1, texts.size());
         requireWithin(arguments.size(), Checkpoint.MAX_CHILDREN, "children in one call");
         for (String each : arguments) {
-            requireWithin(each.getBytes(UTF_8).length, Checkpoint.MAX_BYTES_OF_A_CHILD, "bytes of arguments for a child");
+            requireWithin(
+                    each.getBytes(UTF_8).length, Checkpoint.MAX_BYTES_OF_A_CHILD, "bytes of arguments for a child");
             if (!isJson(each)) {
                 throw new Failure(Failed.BAD_ARGUMENTS, "a child's arguments are not JSON, or have a name twice");
             }

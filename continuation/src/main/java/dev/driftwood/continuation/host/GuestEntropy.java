@@ -1,6 +1,5 @@
 package dev.driftwood.continuation.host;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.RandomSeed;
@@ -10,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import javax.crypto.Cipher;
 import javax.crypto.spec.ChaCha20ParameterSpec;
 import javax.crypto.spec.SecretKeySpec;

@@ -40,7 +40,12 @@ public final class LocalRunner {
     private final boolean moving;
     private final boolean mayReuse;
 
-    private LocalRunner(LoadedFunction function, LocalObjects objects, boolean moving, boolean mayReuse, @Nullable LocalWorkflow workflow) {
+    private LocalRunner(
+            LoadedFunction function,
+            LocalObjects objects,
+            boolean moving,
+            boolean mayReuse,
+            @Nullable LocalWorkflow workflow) {
         this.workflow = workflow;
         this.function = function;
         this.objects = objects;
@@ -124,7 +129,8 @@ public final class LocalRunner {
                 EffectAnswer answer = switch (yielded.effect()) {
                     case Effect.Fork fork -> runInTurn(fork, yielded.rest());
                     case Effect.OpenRendition open when open.function().isEmpty() -> render(open);
-                    case Effect.Checkpoint checkpoint when workflow != null && depth == 0 -> commitAndWait(workflow, checkpoint);
+                    case Effect.Checkpoint checkpoint
+                    when workflow != null && depth == 0 -> commitAndWait(workflow, checkpoint);
                     case Effect other -> transaction.answer(other);
                 };
                 step = yielded.rest().resume(answer);

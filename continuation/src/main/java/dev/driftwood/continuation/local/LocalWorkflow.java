@@ -52,7 +52,8 @@ public final class LocalWorkflow {
         List<Resumed.Result> results = new ArrayList<>();
         depth++;
         for (String arguments : checkpoint.arguments()) {
-            results.add(function.map(child -> run.apply(child, new RunInputs(arguments, RandomSeed.random(), time, false)))
+            results.add(function.map(
+                            child -> run.apply(child, new RunInputs(arguments, RandomSeed.random(), time, false)))
                     .map(LocalWorkflow::resultOf)
                     .orElseGet(() -> new Resumed.Result("no_such_function", "no function is named " + name)));
         }

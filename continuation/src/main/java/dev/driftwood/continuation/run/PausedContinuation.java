@@ -139,7 +139,9 @@ final class PausedContinuation implements Continuation {
             case EffectAnswer.Saved _ -> effect instanceof Effect.Checkpoint;
             case EffectAnswer.Resumed resumed ->
                 effect instanceof Effect.Checkpoint checkpoint
-                        && (resumed.isCancelled() || resumed.results().size() == checkpoint.arguments().size());
+                        && (resumed.isCancelled()
+                                || resumed.results().size()
+                                        == checkpoint.arguments().size());
             case EffectAnswer.Written _ -> effect instanceof Effect.Mutation;
             case EffectAnswer.ConditionFailed _ ->
                 effect instanceof Effect.Delete

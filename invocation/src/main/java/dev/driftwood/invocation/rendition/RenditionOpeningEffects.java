@@ -104,7 +104,8 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
         if (!grants.mayRead(open.key())) {
             return EffectAnswer.Declined.because("the function " + open.function() + " may not read " + open.key());
         }
-        // Nothing waits for a call that is no rendition, so what it opens by name can be the very rendition that a URL gives.
+        // Nothing waits for a call that is no rendition, so what it opens by name can be the very rendition that a URL
+        // gives.
         Optional<String> etagAsForUrl = request.hasCapture() || open.function().isEmpty()
                 ? Optional.empty()
                 : store.etagOf(open.key(), source.version());
@@ -112,7 +113,7 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                 RenditionOrder.newBuilder()
                         .setCode(grants.applyTo(code.get()))
                         .setArguments(open.arguments().json())
-.setIsOpenedByCall(etagAsForUrl.isPresent())
+                        .setIsOpenedByCall(etagAsForUrl.isPresent())
                         .setCapture(OutputCapture.newBuilder()
                                 .setOutput(open.arguments().output())
                                 .setSource(open.key())
@@ -120,7 +121,10 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                                 .setSourceSize(source.size())
                                 .setSourceModifiedMillis(source.modifiedMillis())
                                 .setSourceEtag(etagAsForUrl.orElse(""))
-.setDepth(etagAsForUrl.isPresent() ? 0 : request.getCapture().getDepth() + 1)
+                                .setDepth(
+                                        etagAsForUrl.isPresent()
+                                                ? 0
+                                                : request.getCapture().getDepth() + 1)
                                 .setMayReuse(renditions.mayReuse(request))
                                 .setOnlyForSend(renditions.mayReuse(request) ? 0 : request.getSeed()))
                         .build(),

@@ -19,7 +19,8 @@ class ConvertTest extends NumberedClips {
     private static final String SWEEP = "-f lavfi -i 'aevalsrc=sin(2000*t+60*t*t)/2|sin(5000*t-50*t*t)/3:s=44100' ";
 
     private Workbench.Ran convert(String source, String options) {
-        return bench.runWorkflow("convert", "'source': 'b/" + source + "', 'output': 'b/out.mp4', 'max_side': 128" + options);
+        return bench.runWorkflow(
+                "convert", "'source': 'b/" + source + "', 'output': 'b/out.mp4', 'max_side': 128" + options);
     }
 
     private static List<String> partsOf(Workbench.Ran ran) {
@@ -30,7 +31,12 @@ class ConvertTest extends NumberedClips {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {X264 + " -f mp4", X265 + " -ar 48000 -c:a pcm_s16le -f mov", "libvpx -c:a libopus -live 1 -f webm"})
+    @ValueSource(
+            strings = {
+                X264 + " -f mp4",
+                X265 + " -ar 48000 -c:a pcm_s16le -f mov",
+                "libvpx -c:a libopus -live 1 -f webm"
+            })
     void thePartsAreJoinedWithEachFrameOnceAndSoundWithoutAGapAndThenRemoved(String encoding) {
         bench.ffmpeg(TEN_SECONDS + SWEEP + "-t 10 -c:v " + encoding + " clip");
         var ran = convert("clip", "");
@@ -47,8 +53,12 @@ class ConvertTest extends NumberedClips {
 
     @Test
     void oneGainBringsTheWholeClipToTheLoudnessThoughItsPartsDiffer() {
-        bench.ffmpeg(TEN_SECONDS + SWEEP + "-t 10 -af 'volume=0.05+0.01*t:eval=frame' -c:a pcm_s16le -c:v " + X264 + " clip.mov");
-        double sourceLufs = convert("clip.mov", ", 'lufs': -14").result().path("source_lufs").asDouble();
+        bench.ffmpeg(TEN_SECONDS + SWEEP + "-t 10 -af 'volume=0.05+0.01*t:eval=frame' -c:a pcm_s16le -c:v " + X264
+                + " clip.mov");
+        double sourceLufs = convert("clip.mov", ", 'lufs': -14")
+                .result()
+                .path("source_lufs")
+                .asDouble();
 
         assertThat(sourceLufs).isCloseTo(loudnessOf("clip.mov"), within(0.2));
         assertThat(loudnessOf("out.mp4")).isCloseTo(-14, within(0.3));
@@ -82,7 +92,9 @@ class ConvertTest extends NumberedClips {
         bench.ffmpeg("-f concat -i list -c copy call.webm");
 
         assertThat(partsOf(convert("call.webm", ""))).hasSize(2);
-        assertThat(bench.ffprobe("out.mp4", "frame=width,height").lines()).hasSize(250).containsOnly("128,64");
+        assertThat(bench.ffprobe("out.mp4", "frame=width,height").lines())
+                .hasSize(250)
+                .containsOnly("128,64");
     }
 
     @Test
@@ -92,7 +104,9 @@ class ConvertTest extends NumberedClips {
         var ran = convert("cut.mp4", "");
 
         assertThat(ran.outcome())
-                .isInstanceOfSatisfying(Outcome.Failed.class, failed -> assertThat(failed.code()).isEqualTo("bad_media"));
+                .isInstanceOfSatisfying(
+                        Outcome.Failed.class,
+                        failed -> assertThat(failed.code()).isEqualTo("bad_media"));
         assertThat(partsOf(ran)).hasSize(1);
         assertThat(bench.shell("ls")).isEqualTo("cut.mp4\nwhole.mp4");
     }

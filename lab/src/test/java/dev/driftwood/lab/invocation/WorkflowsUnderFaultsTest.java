@@ -3,11 +3,11 @@ package dev.driftwood.lab.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.chaos.check.WorkflowCheck;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.workload.Clients;
 import dev.driftwood.lab.chaos.workload.WorkflowWorkload;
+import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.tooling.Folders;

@@ -38,21 +38,24 @@ public final class WorkflowCheck {
         List<String> calling = List.of(name + ".1");
         causes.put(name + "c.0", calling);
         causes.put(name + ".2", List.of(name + (depth > 1 ? "a.2" : "a.1"), name + "b.1", name + "c.0"));
-        return "(%s %s %s on_purpose)".formatted(name, plan(name + "a", depth - 1, calling), plan(name + "b", 0, calling));
+        return "(%s %s %s on_purpose)"
+                .formatted(name, plan(name + "a", depth - 1, calling), plan(name + "b", 0, calling));
     }
 
     private Optional<String> flawOf(Event.Workflow run) {
         Set<String> seen = new HashSet<>();
         for (String line : run.lines()) {
             String member = line.replaceFirst("\\..*", "");
-            List<String> before = run.mayBeCancelled() && line.endsWith(CANCELLED) ? List.of(member + ".0") : causes.get(line);
+            List<String> before =
+                    run.mayBeCancelled() && line.endsWith(CANCELLED) ? List.of(member + ".0") : causes.get(line);
             if (before == null) {
                 return Optional.of("the step " + line + " must never be committed");
             } else if (!seen.containsAll(before)) {
                 return Optional.of("the step " + line + " came before one of " + before);
             } else if (seen.contains(line)) {
                 return Optional.of("the step " + line + " was applied twice");
-            } else if (seen.stream().anyMatch(each -> each.endsWith(CANCELLED) && member.startsWith(each.replace(CANCELLED, "")))) {
+            } else if (seen.stream()
+                    .anyMatch(each -> each.endsWith(CANCELLED) && member.startsWith(each.replace(CANCELLED, "")))) {
                 return Optional.of("the step " + line + " came after its own or its caller's last");
             }
             seen.add(line);

@@ -5,10 +5,10 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
+import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.check.WorkflowCheck;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
-import dev.driftwood.lab.Parallel;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -86,8 +86,15 @@ public final class WorkflowWorkload {
                 "live_state_kib", STATE_KIB.get(random.nextInt(STATE_KIB.size()))));
         Deadline deadline = Deadline.after(PATIENCE);
         for (int sends = 1 + random.nextInt(2); sends > 0; sends--) {
-            run.wasAccepted |= ask(deadline, Response::ok, node -> node.send(
-                            "POST", "/v1/functions/" + FUNCTION + "/workflows", BodyPublishers.ofString(arguments), "Idempotency-Key", id))
+            run.wasAccepted |= ask(
+                            deadline,
+                            Response::ok,
+                            node -> node.send(
+                                    "POST",
+                                    "/v1/functions/" + FUNCTION + "/workflows",
+                                    BodyPublishers.ofString(arguments),
+                                    "Idempotency-Key",
+                                    id))
                     .isPresent();
         }
         if (random.nextInt(4) == 0) {
@@ -144,10 +151,12 @@ public final class WorkflowWorkload {
                 .map(reply -> reply.ok() ? reply.text().lines().toList() : List.of());
     }
 
-    private Optional<Response> ask(Deadline deadline, Predicate<Response> isEnough, Function<NodeClient, Response> request) {
+    private Optional<Response> ask(
+            Deadline deadline, Predicate<Response> isEnough, Function<NodeClient, Response> request) {
         do {
             try {
-                Response reply = request.apply(clients.any(ThreadLocalRandom.current()).http().withTimeout(REPLY_WAIT));
+                Response reply = request.apply(
+                        clients.any(ThreadLocalRandom.current()).http().withTimeout(REPLY_WAIT));
                 if (isEnough.test(reply)) {
                     return Optional.of(reply);
                 }

@@ -100,8 +100,8 @@ public final class Workload {
             modules.put(Request.Invoke.COUNTER, RaceWorkload.compileCounter(scratch));
         }
         if (traffic == Traffic.WORKFLOWS) {
- modules.put(WorkflowWorkload.FUNCTION, WorkflowWorkload.module());
-}
+            modules.put(WorkflowWorkload.FUNCTION, WorkflowWorkload.module());
+        }
         List<Target> nodes = clients.all();
         var turn = new AtomicInteger();
         Parallel.forEach(modules.entrySet(), (Map.Entry<String, Path> module) -> {

@@ -15,14 +15,16 @@ class WorkflowCheckTest {
 
     private static String flawOf(String log, boolean mayBeCancelled, int laterLines, String... endings) {
         List<String> lines = log.isEmpty() ? List.of() : List.of(log.split(" "));
-        var run = new Event.Workflow(new Span(0, 1), "id", true, mayBeCancelled, List.of(endings), lines.size() - laterLines, lines);
+        var run = new Event.Workflow(
+                new Span(0, 1), "id", true, mayBeCancelled, List.of(endings), lines.size() - laterLines, lines);
         return WorkflowCheck.of(run).map(Violation::what).orElse("");
     }
 
     @Test
     void aWholeRunAndOneThatWasCancelledPass() {
         assertThat(flawOf(WHOLE, false, 0, SUCCEEDED)).isEmpty();
-        assertThat(flawOf("r.0 r.1 ra.0 ra.cancelled r.cancelled", true, 0, "cancelled")).isEmpty();
+        assertThat(flawOf("r.0 r.1 ra.0 ra.cancelled r.cancelled", true, 0, "cancelled"))
+                .isEmpty();
     }
 
     @ParameterizedTest
