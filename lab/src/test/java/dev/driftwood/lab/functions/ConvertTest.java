@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The MP4 of {@code convert}. A part of these small clips lasts about eight seconds. */
+/** The MP4 of {@code convert}. A part of these small clips lasts eight to ten seconds. */
 class ConvertTest extends NumberedClips {
-    private static final String TEN_SECONDS = NUMBERED.replace("d=4", "d=10").replace("-threads 1 ", "");
+    private static final String TWELVE_SECONDS = NUMBERED.replace("d=4", "d=12").replace("-threads 1 ", "");
     private static final String SWEEP = "-f lavfi -i 'aevalsrc=sin(2000*t+60*t*t)/2|sin(5000*t-50*t*t)/3:s=44100' ";
 
     private Workbench.Ran convert(String source, String options) {
@@ -38,22 +38,22 @@ class ConvertTest extends NumberedClips {
                 "libvpx -c:a libopus -live 1 -f webm"
             })
     void thePartsAreJoinedWithEachFrameOnceAndSoundWithoutAGapAndThenRemoved(String encoding) {
-        bench.ffmpeg(TEN_SECONDS + SWEEP + "-t 10 -c:v " + encoding + " clip");
+        bench.ffmpeg(TWELVE_SECONDS + SWEEP + "-t 12 -c:v " + encoding + " clip");
         var ran = convert("clip", "");
 
         assertThat(ran.result().path("bytes").asInt()).isEqualTo(bench.read("out.mp4").length);
         assertThat(partsOf(ran)).hasSize(2);
         assertThat(bench.shell("ls")).isEqualTo("clip\nout.mp4");
         assertThat(new String(bench.read("out.mp4"), ISO_8859_1)).containsSubsequence("ftyp", "moov", "mdat");
-        assertThat(framesOf("out.mp4")).hasSize(250).isEqualTo(framesOf("clip"));
+        assertThat(framesOf("out.mp4")).hasSize(300).isEqualTo(framesOf("clip"));
         var player = new Player(bench);
         Sounds.assertSameThroughout(
-                player.soundtrackOf("out.mp4", 0), player.soundtrackOf("clip", player.timesOf("clip", "v")[0]), 10_000);
+                player.soundtrackOf("out.mp4", 0), player.soundtrackOf("clip", player.timesOf("clip", "v")[0]), 12_000);
     }
 
     @Test
     void oneGainBringsTheWholeClipToTheLoudnessThoughItsPartsDiffer() {
-        bench.ffmpeg(TEN_SECONDS + SWEEP + "-t 10 -af 'volume=0.05+0.01*t:eval=frame' -c:a pcm_s16le -c:v " + X264
+        bench.ffmpeg(TWELVE_SECONDS + SWEEP + "-t 12 -af 'volume=0.05+0.01*t:eval=frame' -c:a pcm_s16le -c:v " + X264
                 + " clip.mov");
         double sourceLufs = convert("clip.mov", ", 'lufs': -14")
                 .result()
@@ -65,7 +65,7 @@ class ConvertTest extends NumberedClips {
         Sounds.assertSameThroughout(
                 Sounds.listen(bench, "out.mp4", "anull"),
                 Sounds.listen(bench, "clip.mov", "volume=" + (-14 - sourceLufs) + "dB"),
-                10_000);
+                12_000);
     }
 
     private double loudnessOf(String clip) {
@@ -76,7 +76,7 @@ class ConvertTest extends NumberedClips {
     @ParameterizedTest
     @CsvSource({"-an -t 1, '64,128,1.000000'", "-t 0.04, '64,128,0.040000;0.040000'"})
     void aTurnedClipWithoutSoundOrOfOneFrameComesOutUpright(String cut, String expected) {
-        bench.ffmpeg(TEN_SECONDS + SWEEP + cut + " clip.mp4");
+        bench.ffmpeg(TWELVE_SECONDS + SWEEP + cut + " clip.mp4");
         bench.rotate("clip.mp4", 90, "turned.mp4");
         convert("turned.mp4", ", 'lufs': -16").printed();
 
@@ -99,7 +99,7 @@ class ConvertTest extends NumberedClips {
 
     @Test
     void aPartThatCannotBeEncodedLeavesNothingBehind() {
-        bench.ffmpeg(TEN_SECONDS + "-c:v " + X264 + " -movflags faststart whole.mp4");
+        bench.ffmpeg(TWELVE_SECONDS + "-c:v " + X264 + " -movflags faststart whole.mp4");
         bench.derive("whole.mp4", "cut.mp4", bytes -> Arrays.copyOf(bytes, bytes.length - 400));
         var ran = convert("cut.mp4", "");
 
