@@ -61,8 +61,8 @@ export class DriftwoodClient {
   cancelWorkflow(id: string): Promise<Workflow>;
   /** Resumes a failed workflow from its last checkpoint. */
   retryWorkflow(id: string): Promise<Workflow>;
-  /** The newest first. For the following page, pass `next` as `after`. */
-  listWorkflows(filter?: { state?: Workflow["state"]; function?: string; limit?: number; after?: string | null }): Promise<{ workflows: Workflow[]; next: string | null }>;
+  /** The newest first. For the following page, pass `next` as `from`. */
+  listWorkflows(filter?: { state?: Workflow["state"]; function?: string; limit?: number; from?: string | null }): Promise<{ workflows: Workflow[]; next: string | null; unreachable_shards: number }>;
 }
 
 export class RenditionSigner {

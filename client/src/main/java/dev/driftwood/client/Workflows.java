@@ -19,8 +19,11 @@ public final class Workflows {
     private final DriftwoodClient client;
     private final String preference;
 
-    /** @param next what to pass as {@code after} for the following page, if there is one */
-    public record Page(List<Workflow> workflows, Optional<String> next) {}
+    /**
+     * @param next what to pass as {@code from} for the following page, which even an empty one may have
+     * @param unreachableShards did not answer, so their workflows are missing
+     */
+    public record Page(List<Workflow> workflows, Optional<String> next, int unreachableShards) {}
 
     Workflows(DriftwoodClient client, String preference) {
         this.client = client;
@@ -83,17 +86,18 @@ public final class Workflows {
     }
 
     /** The newest first. */
-    public Page list(Optional<Workflow.State> state, Optional<String> function, int limit, Optional<String> after)
+    public Page list(Optional<Workflow.State> state, Optional<String> function, int limit, Optional<String> from)
             throws RefusedException, InterruptedException {
         String query = "?limit=" + limit
                 + parameter("state", state.map(wanted -> wanted.name().toLowerCase(Locale.ROOT)))
                 + parameter("function", function)
-                + parameter("after", after);
+                + parameter("from", from);
         JsonNode page = client.get(PATH + query, client.newSchedule())
                 .orElseThrow(() -> new RefusedException(404, "not_found", "this cluster has no workflows"));
         return new Page(
                 page.path("workflows").valueStream().map(Workflow::new).toList(),
-                Optional.ofNullable(page.path("next").textValue()));
+                Optional.ofNullable(page.path("next").textValue()),
+                page.path("unreachable_shards").asInt());
     }
 
     private static String parameter(String name, Optional<String> value) {

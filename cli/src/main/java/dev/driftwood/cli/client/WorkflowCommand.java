@@ -1,6 +1,8 @@
 package dev.driftwood.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.driftwood.cli.Table;
 import dev.driftwood.client.DriftwoodClient;
 import dev.driftwood.client.DriftwoodException;
@@ -9,10 +11,10 @@ import dev.driftwood.client.Workflow;
 import dev.driftwood.client.Workflows;
 import dev.driftwood.tooling.CommandException;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ public final class WorkflowCommand {
         String state = record.path("state").asText();
         if (!workflow.hasEnded() && record.path("cancelling").asBoolean()) {
             state = "cancelling";
-        } else if (!workflow.hasEnded() && record.hasNonNull("wakes")) {
+        } else if (!workflow.hasEnded() && record.hasNonNull("wakes") && Instant.parse(record.path("wakes").asText()).isAfter(Instant.now())) {
             state = "sleeps until " + record.path("wakes").asText();
         }
         String children = workflow.children() == 0
@@ -206,11 +208,13 @@ public final class WorkflowCommand {
         void runThrough(DriftwoodClient client) throws DriftwoodException, InterruptedException {
             List<Workflow> found = new ArrayList<>();
             Optional<String> next = Optional.empty();
+            int unreachable = 0;
             do {
                 Workflows.Page page =
                         client.workflows().list(state, function, Math.min(PAGE, limit - found.size()), next);
                 found.addAll(page.workflows());
                 next = page.next();
+                unreachable = Math.max(unreachable, page.unreachableShards());
             } while (next.isPresent() && found.size() < limit);
             var table = new Table("STARTED", "FUNCTION", "ID", "PROGRESS", "CODE");
             for (Workflow each : found) {
@@ -222,8 +226,12 @@ public final class WorkflowCommand {
                         progressOf(each),
                         record.at("/error/code").asText(""));
             }
-            output.print(Map.of("workflows", found.stream().map(Workflow::json).toList()), table::print);
-            next.ifPresent(_ -> System.err.println("There may be more. Raise --limit to see them."));
+            ObjectNode listing = JsonNodeFactory.instance.objectNode();
+            listing.putArray("workflows").addAll(found.stream().map(Workflow::json).toList());
+            output.print(listing.put("next", next.orElse(null)).put("unreachable_shards", unreachable), () -> {
+                table.print();
+                PagedListing.warnIfIncomplete(listing);
+            });
         }
     }
 

@@ -2,7 +2,7 @@
 const newWorkflowId = () => `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
 
 function workflowState({state, cancelling, wakes, error, result}) {
-  const words = state !== "running" ? state : cancelling ? "cancelling" : wakes ? `sleeps until ${new Date(wakes).toLocaleString([], {hour12: false})}` : state;
+  const words = state !== "running" ? state : cancelling ? "cancelling" : Date.parse(wakes) > Date.now() ? `sleeps until ${new Date(wakes).toLocaleString([], {hour12: false})}` : state;
   const detail = error ? `${error.code}: ${error.message ?? ""}` : result ?? "";
   return html("div", {class: "outcome", title: detail}, html("span", {class: state === "failed" ? "bad" : ""}, words), " ", html("bdi", {class: "faint"}, detail));
 }

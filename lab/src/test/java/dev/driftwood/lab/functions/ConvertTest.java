@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The MP4 of {@code convert}. A part of these small clips lasts eight to ten seconds. */
 class ConvertTest extends NumberedClips {
     private static final String TWELVE_SECONDS = NUMBERED.replace("d=4", "d=12").replace("-threads 1 ", "");
-    private static final String SWEEP = "-f lavfi -i 'aevalsrc=sin(2000*t+60*t*t)/2|sin(5000*t-50*t*t)/3:s=44100' ";
+    private static final String SWEEP = "-f lavfi -i 'aevalsrc=sin(2000*t+90*t*t)/2|sin(5000*t-70*t*t)/3:s=44100' ";
 
     private Workbench.Ran convert(String source, String options) {
         return bench.runWorkflow(
