@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. An
  * overdue request may only be waiting for a dead shard or a slow disk. So it counts in full only while the cores are behind, as a
  * small call while nearly all calls are slow, and otherwise not at all.
+ *
+ * <p><b>Slowness alone refuses nothing.</b> A stall or a busy host makes calls slow at any load, and refusing some would not help the
+ * rest. So a few calls of a light load are always admitted, and a node is trusted to use its cores until it has had to refuse.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
@@ -43,6 +46,17 @@ public final class AdmissionController {
     private static final double DEVIATIONS = 2;
 
     private static final int FAR_MORE = 2;
+
+    /** In cores, at least, and as a share of them. With each call counted as a waiting one, that is 25 calls a second. */
+    private static final double LIGHT_LOAD = 0.5;
+
+    private static final double LIGHT_SHARE = 0.25;
+
+    /** With more unfinished, a node is too slow even for a light load, and calls that it accepted would run out of time. */
+    private static final int FEW_REQUESTS = 32;
+
+    private static final int FEW_REQUESTS_WHEN_STARVED = 8;
+    private static final Duration LAG_WHEN_STARVED = Duration.ofMillis(100);
 
     /** In seconds. A call that waits longer is slow. */
     private static final double SLOW_AFTER = 0.15;
@@ -88,8 +102,10 @@ public final class AdmissionController {
     private final RecentShare refused;
     private final RecentShare refusedOfLongCalls;
     private final DecayingCount onTheirWay;
+    private final DecayingCount offered;
     private final RecentShare queuedAtCores;
     private long reviewedAt;
+    private Duration lag = Duration.ZERO;
     private boolean isLagging;
     private boolean areCallsSlow;
     private boolean areCoresBehind;
@@ -102,6 +118,7 @@ public final class AdmissionController {
         this.nanoTime = nanoTime;
         reviewedAt = nanoTime.getAsLong();
         onTheirWay = new DecayingCount(TIME_TO_ASK, reviewedAt);
+        offered = new DecayingCount(Duration.ofSeconds(1), reviewedAt);
         queuedAtCores = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
@@ -117,7 +134,7 @@ public final class AdmissionController {
     public synchronized boolean admit(AdmissionFlow flow, Duration cpu, Object request) {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
-        account.noteSent(secondsOf(cpu), now);
+        noteSent(account, secondsOf(cpu), now);
         boolean fits = fits(account, secondsOf(cpu), 0, now);
         if (flow.isOfCallers()) {
             refusalsOf(secondsOf(cpu)).add(!fits, 1, now);
@@ -139,7 +156,7 @@ public final class AdmissionController {
         if (fits) {
             onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
         } else {
-            account.noteSent(secondsOf(cpu), now);
+            noteSent(account, secondsOf(cpu), now);
             refusalsOf(secondsOf(cpu)).add(flow.isOfCallers(), 1, now);
         }
         return fits;
@@ -194,18 +211,41 @@ public final class AdmissionController {
         return unfinished.accountOf(flow, review()).unfinished();
     }
 
-    /** For a node that has just started, whose code is not compiled yet. It takes a few calls, and more as those end in time. */
+    /** For a node that has just started, whose code is not compiled yet. It takes a few calls, and more while it does not lag. */
     public synchronized void beginSlowStart() {
         var _ = review();
         pace.loseTrust(Double.POSITIVE_INFINITY);
+    }
+
+    /** For a node that has no load to return to. */
+    public synchronized void endSlowStart() {
+        pace.regainTrust(Double.POSITIVE_INFINITY);
     }
 
     public Duration schedulingDelay() {
         return schedulingDelay.get();
     }
 
+    private void noteSent(FlowAccount account, double work, long now) {
+        account.noteSent(work, now);
+        if (account.flow.kind() != Kind.BACKGROUND) {
+            offered.add(account.flow.isOfCallers() ? Math.max(work, WORK_OF_A_WAITING_CALL) : work, now);
+        }
+    }
+
+    private boolean hasFewRequests() {
+        return unfinished.count() < (lag.compareTo(LAG_WHEN_STARVED) < 0 ? FEW_REQUESTS : FEW_REQUESTS_WHEN_STARVED);
+    }
+
+    private boolean isLoadLight(long now) {
+        return offered.at(now) < Math.max(LIGHT_LOAD, LIGHT_SHARE * cores);
+    }
+
     private boolean fits(FlowAccount own, double work, double unseenWork, long now) {
         Kind kind = own.flow.kind();
+        if (kind != Kind.BACKGROUND && kind != Kind.RETRY && hasFewRequests() && isLoadLight(now)) {
+            return true;
+        }
         double demand = own.demand;
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
@@ -286,7 +326,8 @@ public final class AdmissionController {
         if (now - reviewedAt < REVIEW_INTERVAL.toNanos()) {
             return now;
         }
-        isLagging = schedulingDelay.get().compareTo(LAG_OF_A_QUEUE) >= 0;
+        lag = schedulingDelay.get();
+        isLagging = lag.compareTo(LAG_OF_A_QUEUE) >= 0;
         queuedAtCores.add(secondsOf(waitForCore) > SLOW_AFTER, secondsOf(REVIEW_INTERVAL), now);
         areCallsSlow = slow.at(now) > SLOW_SHARE_OF_A_QUEUE;
         double flood =
@@ -302,11 +343,9 @@ public final class AdmissionController {
             }
         }
         double elapsed = (double) (now - reviewedAt) / 1e9;
-        // Slow disks make every call slow at any load, so slowness alone says nothing until the bound has been reached.
-        double sureness = isLagging ? 1 : flood;
-        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && sureness > OVERDUE_SHARE_WHEN_BEHIND) {
-            pace.loseTrust(sureness * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
-        } else {
+        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && flood > OVERDUE_SHARE_WHEN_BEHIND && !isLoadLight(now)) {
+            pace.loseTrust(flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
+        } else if (!isLagging) {
             pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood));
         }
         reviewedAt = now;
