@@ -26,7 +26,7 @@ final class LoadOptions {
             names = "--traffic",
             paramLabel = "KIND",
             description =
-                    "mixed, throngs, hot_key, transfers, viral, routed, triggers, jobs, races, accounts or outage."
+                    "mixed, throngs, hot_key, transfers, viral, routed, triggers, jobs, races, accounts, workflows or outage."
                             + " Default: races, but mixed for a seed under 10000, and outage in an outage.")
     @Nullable
     Traffic traffic;

@@ -1,5 +1,7 @@
 // crypto.randomUUID exists only under HTTPS.
-const newWorkflowId = () => `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+function newWorkflowId() {
+  return `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+}
 
 function workflowState({state, cancelling, wakes, error, result}) {
   const words = state !== "running" ? state : cancelling ? "cancelling" : Date.parse(wakes) > Date.now() ? `sleeps until ${new Date(wakes).toLocaleString([], {hour12: false})}` : state;
