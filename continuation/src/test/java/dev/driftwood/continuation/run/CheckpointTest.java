@@ -1,31 +1,32 @@
 package dev.driftwood.continuation.run;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
-import java.nio.file.Files;
+import dev.driftwood.continuation.EffectAnswer.Resumed;
 import dev.driftwood.continuation.Guests;
-import java.io.IOException;
-import java.time.Instant;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
-import java.util.List;
 import dev.driftwood.continuation.LoadedFunction;
-import dev.driftwood.continuation.local.LocalObjects;
-import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.continuation.local.LocalTransaction;
-import java.lang.foreign.MemorySegment;
 import dev.driftwood.continuation.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import dev.driftwood.continuation.RandomSeed;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.local.LocalObjects;
+import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalTransaction;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.driftwood.continuation.EffectAnswer.Resumed;
 
 class CheckpointTest {
     private final BothEngines function = Guests.c("checkpoints");
@@ -38,26 +39,31 @@ class CheckpointTest {
     void whatTheFirstReleaseWithWorkflowsSavedResumesOnEitherEngine() throws IOException {
         Path folder = Guests.HOME.resolve("continuation/src/test/resources/saved");
         byte[] saved = Files.readAllBytes(folder.resolve("continuation.bin"));
-        for (LoadedFunction engine : Guests.load(Files.readAllBytes(folder.resolve("module.bin"))).each()) {
+        for (LoadedFunction engine :
+                Guests.load(Files.readAllBytes(folder.resolve("module.bin"))).each()) {
             Step end = LocalRunner.onGuestThread(() -> restore(engine, saved).resume(resumed()));
 
-            assertThat(((Outcome.Failed) ((Step.Finished) end).outcome()).message()).contains("13");
+            assertThat(((Outcome.Failed) ((Step.Finished) end).outcome()).message())
+                    .contains("13");
         }
     }
 
     @Test
     void whatWasMappedIsSavedSoThatItsObjectMayGo() {
-        assertThat(run("mapped", Limits.DEFAULT)).isEqualTo(new Outcome.Succeeded(String.valueOf(Runs.ONE[1 << 19] & 0xFF), ""));
+        assertThat(run("mapped", Limits.DEFAULT))
+                .isEqualTo(new Outcome.Succeeded(String.valueOf(Runs.ONE[1 << 19] & 0xFF), ""));
     }
 
     @Test
     void eachStepHasAllOfItsLimits() {
-        assertThat(run("effects", new Limits(Limits.MAX_MEMORY_BYTES, Limits.MAX_CPU, 100, 15, 4))).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(run("effects", new Limits(Limits.MAX_MEMORY_BYTES, Limits.MAX_CPU, 100, 15, 4)))
+                .isInstanceOf(Outcome.Succeeded.class);
     }
 
     @Test
     void aResultKeepsItsNuls() {
-        assertThat(run("[]", Limits.DEFAULT, new Resumed.Result("", "a\0\u00e9"))).isEqualTo(new Outcome.Succeeded("a\0\u00e9", ""));
+        assertThat(run("[]", Limits.DEFAULT, new Resumed.Result("", "a\0\u00e9")))
+                .isEqualTo(new Outcome.Succeeded("a\0\u00e9", ""));
     }
 
     @ParameterizedTest
@@ -68,7 +74,8 @@ class CheckpointTest {
 
     @Test
     void aTaskCannotCheckpoint() {
-        assertThat(Runs.failure(Runs.bothWays(function, Runs.sdk("task"))).message()).contains("a task cannot checkpoint");
+        assertThat(Runs.failure(Runs.bothWays(function, Runs.sdk("task"))).message())
+                .contains("a task cannot checkpoint");
     }
 
     /** Each step goes on from the encoded form, on the other engine, and finds no object left. */

@@ -1,20 +1,21 @@
 package dev.driftwood.invocation.workflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.invocation.wire.Code;
-import java.util.Collections;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Request;
-import org.junit.jupiter.api.Test;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowWait;
-import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.replication.MemoryTable;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** What the simulator's small workflows do not come to. */
 class WorkflowLedgerTest {
@@ -119,12 +120,14 @@ class WorkflowLedgerTest {
         Optional<WorkflowMember> member = rows.member(ID, number);
         return Request.newBuilder()
                 .setCode(Code.newBuilder().setHash(number == 0 ? "root" : "other"))
-                .setStep(member.map(found -> Steps.next(report().getWorkflow(), found)).orElse(Steps.startOf(ID)))
+                .setStep(member.map(found -> Steps.next(report().getWorkflow(), found))
+                        .orElse(Steps.startOf(ID)))
                 .build();
     }
 
     private void apply(WorkflowCommand.Builder command) {
-        var _ = new WorkflowLedger(shard, ID).apply(command.setTarget(next(0).getStep()).build());
+        var _ = new WorkflowLedger(shard, ID)
+                .apply(command.setTarget(next(0).getStep()).build());
     }
 
     private WorkflowReport report() {
@@ -133,13 +136,18 @@ class WorkflowLedgerTest {
 
     private static Ending calls(String function, int children) {
         return Ending.newBuilder()
-                .setWait(WorkflowWait.newBuilder().setFunction(function).addAllArguments(Collections.nCopies(children, "{}")))
+                .setWait(WorkflowWait.newBuilder()
+                        .setFunction(function)
+                        .addAllArguments(Collections.nCopies(children, "{}")))
                 .build();
     }
 
     private static Ending failure(String code, boolean isOfFunction) {
         return Ending.newBuilder()
-                .setFault(Fault.newBuilder().setCode(code).setMessage("x".repeat(2000)).setOfFunction(isOfFunction))
+                .setFault(Fault.newBuilder()
+                        .setCode(code)
+                        .setMessage("x".repeat(2000))
+                        .setOfFunction(isOfFunction))
                 .build();
     }
 }
