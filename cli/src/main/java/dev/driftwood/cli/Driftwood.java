@@ -30,6 +30,7 @@ import dev.driftwood.cli.client.UndeployCommand;
 import dev.driftwood.cli.client.UpgradeCommand;
 import dev.driftwood.cli.client.UrlCommand;
 import dev.driftwood.cli.client.VersionsCommand;
+import dev.driftwood.cli.client.WorkflowCommand;
 import dev.driftwood.cli.cluster.DownCommand;
 import dev.driftwood.cli.cluster.LabCommand;
 import dev.driftwood.cli.cluster.UpCommand;
@@ -93,6 +94,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             InvokeCommand.class,
             InvocationCommand.class,
             InvocationsCommand.class,
+            WorkflowCommand.class,
             CertsCommand.class,
             UrlCommand.class,
             PresetCommand.class,

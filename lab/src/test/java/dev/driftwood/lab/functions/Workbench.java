@@ -11,6 +11,7 @@ import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalWorkflow;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.tooling.Checkout;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -97,10 +99,7 @@ final class Workbench {
     }
 
     Ran run(String function, String arguments, long memoryBytes) {
-        var objects = new LocalObjects();
-        for (String name : shell("ls").lines().toList()) {
-            objects.put(BUCKET + "/" + name, read(name));
-        }
+        LocalObjects objects = objects();
         Limits usual = Limits.DEFAULT;
         var limits = new Limits(memoryBytes, usual.cpu(), usual.outputBytes(), usual.writtenBytes(), usual.effects());
         var result = setUp.apply(
@@ -115,6 +114,30 @@ final class Workbench {
             }
         }
         return new Ran(result.outcome(), result.effects(), result.continuationBytes());
+    }
+
+    /** Afterwards the folder has every object that the workflow has left, whatever its end. */
+    Ran runWorkflow(String function, String arguments) {
+        LocalObjects objects = objects();
+        var workflow = new LocalWorkflow(Instant.EPOCH, _ -> Optional.empty());
+        var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
+                .within(workflow)
+                .run(json(arguments));
+        for (Effect effect : workflow.committedEffects()) {
+            if (effect instanceof Effect.Write write && objects.get(write.key()).isPresent()) {
+                Folders.create(root.resolve(write.key()).resolveSibling(""));
+                save(objects, write.key());
+            }
+        }
+        return new Ran(result.outcome(), workflow.committedEffects(), result.continuationBytes());
+    }
+
+    private LocalObjects objects() {
+        var objects = new LocalObjects();
+        for (String name : shell("ls").lines().toList()) {
+            objects.put(BUCKET + "/" + name, read(name));
+        }
+        return objects;
     }
 
     /** Runs a function that writes {@code b/output}, and requires the same bytes of its native build. */
