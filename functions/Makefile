@@ -157,7 +157,7 @@ $(BUILD)/sdk/libdriftwood_picture.a: $(filter $(addprefix $(WASM)/media/,coding/
 SCRIPT_STACK_BYTES := 2097152
 SCRIPT_FLAGS = $(CFLAGS) -DSTACK_BYTES=$(SCRIPT_STACK_BYTES) -Wl,-z,stack-size=$(SCRIPT_STACK_BYTES) \
   -isystem $(PREFIX_quickjs)/include -L$(PREFIX_quickjs)/lib -lquickjs
-SCRIPT_SOURCES := $(addprefix javascript/,runtime.c natives.c objects.c)
+SCRIPT_SOURCES := $(addprefix javascript/,runtime.c natives.c objects.c outside.c)
 
 $(BUILD)/sdk/javascript.wasm: $(SCRIPT_SOURCES) javascript/natives.h $(RULES) | $(PREFIX_quickjs)
 	mkdir -p $(@D)

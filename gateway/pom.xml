@@ -12,6 +12,7 @@
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-invocation</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
+    <dependency><groupId>org.apache.httpcomponents.client5</groupId><artifactId>httpclient5</artifactId><version>5.6.4</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <!-- AWS's own signer, so that signatures are tested against code that shares nothing with ours. -->
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-fileupload2-core</artifactId><version>2.0.0-M5</version></dependency>

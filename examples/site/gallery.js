@@ -21,7 +21,7 @@ export class Gallery {
     this.#cluster = new Cluster(site.nodes);
     this.#client = new DriftwoodClient({ nodes: site.nodes, token: site.webKey.token });
     this.#signer = new RenditionSigner({ accessKey: site.webKey.access_key, secretKey: site.webKey.secret_key });
-    this.uploads = new Uploads(this.#cluster, this.#client, site.webKey);
+    this.uploads = new Uploads(this.#cluster, this.#client, site.webKey, site.moderate);
   }
 
   /** No signature covers the host, so the page puts this before each path, and asks again if that fails. */

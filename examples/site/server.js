@@ -1,6 +1,6 @@
 // Serves the page and its small API. It has no accounts: a real site would check who is asking before it signs a form.
 //
-// Usage: node server.js SITE.json
+// Usage: node server.js SITE.json [MODERATING_FUNCTION]
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -9,7 +9,7 @@ import { Gallery } from "./gallery.js";
 const SORT_INTERVAL_MS = 10_000;
 
 const site = JSON.parse(await readFile(process.argv[2], "utf8"));
-const gallery = new Gallery(site);
+const gallery = new Gallery({ ...site, moderate: process.argv[3] });
 
 const json = async (value) => ({ type: "application/json", body: JSON.stringify(await value) });
 const file = async (name, type) => ({ type, body: await readFile(new URL(`public/${name}`, import.meta.url)) });

@@ -39,7 +39,7 @@ const webKey = await keptOrNew(saved.webKey, {
   name: "gallery-web",
   read: [UPLOADS, PHOTOS, CLIPS, SIZES],
   write: [UPLOADS, PHOTOS, CLIPS],
-  invoke: ["thumbnail", "stream", "probe"],
+  invoke: ["thumbnail", "stream", "probe", "gallery-moderate"],
 });
 // A trigger can do no more than the key that made it.
 const triggerKey = await keptOrNew(saved.triggerKey, {

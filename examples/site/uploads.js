@@ -6,19 +6,23 @@ import { bucketOf, UPLOADS } from "./layout.js";
 
 const MAX_UPLOAD_BYTES = 60 << 20;
 const FORM_LIFE_SECONDS = 600;
+const MAX_MODERATION_RETRIES = 4;
 const ID_ENDINGS = { picture: "photo", clip: "clip" };
 
 export class Uploads {
   #cluster;
   #client;
   #key;
+  #moderate;
 
   /**
    * @param {import("./cluster.js").Cluster} cluster
    * @param {import("driftwood-client").DriftwoodClient} client
    * @param {{access_key: string, secret_key: string}} key
+   * @param {string} [moderate] the function that says whether an upload may be shown
    */
-  constructor(cluster, client, key) {
+  constructor(cluster, client, key, moderate) {
+    this.#moderate = moderate;
     this.#cluster = cluster;
     this.#client = client;
     this.#key = key;
@@ -55,11 +59,23 @@ export class Uploads {
 
     const ending = ID_ENDINGS[JSON.parse(probed.result).kind];
     if (!ending) return remove().then(() => ({ code: "only_sound" }));
+    const code = await this.#objectionTo(upload);
+    if (code === "blocked") await remove();
+    if (code) return { code };
     const id = `${upload}-${ending}`;
     await this.#cluster.s3(this.#key, new CopyObjectCommand({ CopySource: source, Bucket: bucketOf(id), Key: id })).then(remove, (error) => {
       if (error.name !== "NoSuchKey") throw error;
     });
     return { id };
+  }
+
+  /** Each answer is on record under its id, so asking again after a failure takes another. */
+  async #objectionTo(upload) {
+    for (let attempt = 0; this.#moderate; attempt++) {
+      const asked = await this.#client.invoke(this.#moderate, { source: `${UPLOADS}/${upload}` }, `moderate-${upload}-${attempt}`);
+      if (asked.state === "succeeded") return JSON.parse(asked.result).allowed ? undefined : "blocked";
+      if (attempt === MAX_MODERATION_RETRIES) return asked.error.code;
+    }
   }
 
   /** For those whose pages were closed before they could ask. */

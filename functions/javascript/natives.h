@@ -17,7 +17,7 @@ typedef struct {
 } native;
 
 // Each list ends with an entry that has no name.
-extern const native PROCESS_NATIVES[], OBJECT_NATIVES[], PICTURE_NATIVES[];
+extern const native PROCESS_NATIVES[], OBJECT_NATIVES[], OUTSIDE_NATIVES[], PICTURE_NATIVES[];
 
 // The bytes of a Uint8Array, which stay where they are for as long as the array is an argument.
 dw_bytes bytes_of(JSContext *js, JSValueConst array);

@@ -86,24 +86,17 @@ NATIVE(list) {
   return page;
 }
 
-// write(name, bytes, contentType, condition). Without a condition it gives nothing, so that it needs no look-up.
+// write(name, bytes, attributes, condition). Without a condition it gives nothing, so that it needs no look-up.
 NATIVE(write_object) {
   const char *name = text_of(js, given[0]);
-  dw_bytes data = bytes_of(js, given[1]);
-  const char *type = JS_IsUndefined(given[2]) ? NULL : text_of(js, given[2]);
-  JSValue result = JS_UNDEFINED;
-  if (JS_IsUndefined(given[3])) {
-    dw_put(name, data.bytes, data.length, type);
-  } else {
-    int64_t condition = number_of(js, given[3]);
-    dw_info info;
-    bool written = type ? dw_write_typed_if(name, data.bytes, data.length, type, condition, &info)
-                        : dw_write_if(name, data.bytes, data.length, condition, &info);
-    result = written ? info_of(js, info) : JS_NULL;
-  }
-  JS_FreeCString(js, type);
+  dw_bytes data = bytes_of(js, given[1]), attributes = bytes_of(js, given[2]);
+  bool is_blind = JS_IsUndefined(given[3]);
+  dw_info info;
+  int status = dw_host_write_described(name, strlen(name), data.bytes, data.length,
+                                       is_blind ? DW_ALWAYS : (int64_t)number_of(js, given[3]), is_blind ? NULL : &info,
+                                       (const char *)attributes.bytes, attributes.length);
   JS_FreeCString(js, name);
-  return result;
+  return is_blind ? JS_UNDEFINED : status == 0 ? info_of(js, info) : JS_NULL;
 }
 
 NATIVE(append) {

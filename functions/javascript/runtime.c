@@ -106,6 +106,7 @@ int main(void) {
   host = JS_NewObject(js);
   install(js, PROCESS_NATIVES);
   install(js, OBJECT_NATIVES);
+  install(js, OUTSIDE_NATIVES);
 #ifdef WITH_PICTURES
   install(js, PICTURE_NATIVES);
 #endif

@@ -17,6 +17,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <strings.h>
 
 /* ---- The host's interface. Other languages import the same names from the module "driftwood". ---- */
 
@@ -712,5 +713,7 @@ static inline void dw_live_state_check(dw_live_state state) {
   for (size_t i = 0; i < state.count; i++)
     if (state.words[i] != dw_live_word_(i)) dw_fail("live_state_changed", "live state changed at byte %zu", i * 8);
 }
+
+#include "driftwood_outside.h"
 
 #endif

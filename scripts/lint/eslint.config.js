@@ -2,7 +2,7 @@
 import js from "@eslint/js";
 import globals from "globals";
 
-const GUESTS = ["functions/**", "continuation/src/test/resources/scripts/*.js", "lab/src/*/resources/**/{capture,upgrade}/**"];
+const GUESTS = ["functions/**", "examples/site/moderate.js", "continuation/src/test/resources/scripts/*.js", "lab/src/*/resources/**/{capture,upgrade}/**"];
 const PAGES = ["build/lint/console.js", "examples/site/public/**"];
 
 export default [

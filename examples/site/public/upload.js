@@ -100,6 +100,7 @@ export async function sizesOf(id) {
     if (state === "ready") return item;
     if (code === "bad_media") throw new Rejection("This is not a picture or a clip that we can read, or it is damaged.");
     if (code === "only_sound") throw new Rejection("This has only sound, and the gallery shows pictures and clips.");
+    if (code === "blocked") throw new Rejection("The moderation service has refused this file.");
     if (state === "failed") throw new Rejection(`Its sizes could not be made (${code}).`);
   }
   throw new Rejection("It is saved, but its sizes are late. It will be in the gallery when you come back.");

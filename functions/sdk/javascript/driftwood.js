@@ -2,10 +2,12 @@
 
 import { StoreError, reportUncaught } from "./errors.js";
 import { bytesOf, host, requireInteger, requireName, requireOptions, requireString } from "./host.js";
+import { attributesOf, fetch, secret } from "./outside.js";
 import { scratch } from "./scratch.js";
 
 const MAX_TASKS = 256;
 const MAX_PAGE = 1000;
+const NO_ATTRIBUTES = new Uint8Array();
 
 // Such a name stands for itself in a JSON Pointer.
 const PLAIN_NAME = /^[\w.-]{1,200}$/;
@@ -54,6 +56,13 @@ class OpenObject {
   close() {
     if (this.#descriptor !== null) this.#store.close(this.#descriptor);
     this.#descriptor = null;
+  }
+
+  /** @type {(body: unknown) => number | undefined} */
+  static descriptorOf(body) {
+    if (!(body instanceof OpenObject)) return undefined;
+    if (body.#store !== host) throw new TypeError("a scratch file cannot be a body. Read it, and send its bytes");
+    return body.#open();
   }
 
   #open() {
@@ -110,9 +119,8 @@ function conditionOf(ifVersion) {
 }
 
 function write(name, data, options) {
-  const { contentType, ifVersion } = requireOptions(options, "contentType", "ifVersion");
-  if (contentType !== undefined) requireName(contentType, "the content type");
-  return storeOf(name).write(name, bytesOf(data), contentType, conditionOf(ifVersion));
+  const given = requireOptions(options, "contentType", "cacheControl", "metadata", "tags", "ifVersion");
+  return storeOf(name).write(name, bytesOf(data), options === undefined ? NO_ATTRIBUTES : attributesOf(given), conditionOf(given.ifVersion));
 }
 
 function fork(items, task) {
@@ -165,5 +173,8 @@ export const driftwood = {
   appendBlind: (name, data) => storeOf(name).appendBlind(name, bytesOf(data)),
   delete: (name, options) => storeOf(name).delete(name, conditionOf(requireOptions(options, "ifVersion").ifVersion)),
   fork,
+  fetch: (url, options) => fetch(OpenObject.descriptorOf, url, options),
+  secret,
+  setting: (name) => host.setting(requireName(name, "a setting's name")),
   fail: (code, message = "") => host.fail(requireName(code, "the code"), requireString(message, "the message")),
 };

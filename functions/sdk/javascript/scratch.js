@@ -33,7 +33,7 @@ export const scratch = {
       .sort()
       .slice(0, limit)
       .map((name) => ({ ...describe(files.get(name)), name })),
-  write(name, bytes, contentType, condition) {
+  write(name, bytes, attributes, condition) {
     const written = meets(name, condition) ? save(name, new Uint8Array(bytes)) : null;
     return condition === undefined ? undefined : written;
   },

@@ -23,6 +23,7 @@ import dev.driftwood.cli.client.PresetCommand;
 import dev.driftwood.cli.client.PutCommand;
 import dev.driftwood.cli.client.ReviveCommand;
 import dev.driftwood.cli.client.RollbackCommand;
+import dev.driftwood.cli.client.SecretCommand;
 import dev.driftwood.cli.client.StatusCommand;
 import dev.driftwood.cli.client.TriggerCommand;
 import dev.driftwood.cli.client.TrustCommand;
@@ -100,6 +101,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             JobCommand.class,
             NoticeCommand.class,
             KeyCommand.class,
+            SecretCommand.class,
             LabCommand.class,
             LoadCommand.class,
             BenchCommand.class,

@@ -26,15 +26,19 @@ class ExampleSiteTest {
 
     private static Process site;
     private static String address;
+    private static Path blocklist;
 
     @BeforeAll
-    static void start() throws IOException {
+    static void start(@TempDir Path folder) throws IOException {
+        blocklist = Files.createFile(folder.resolve("blocklist"));
         int port;
         try (var free = new ServerSocket(0)) {
             port = free.getLocalPort();
         }
         address = "http://localhost:" + port;
-        site = TERMINAL.start(Terminal.command("site", "--port", String.valueOf(port)), Map.of());
+        site = TERMINAL.start(
+                Terminal.command("site", "--port", String.valueOf(port), "--blocklist", blocklist.toString()),
+                Map.of());
         if (site.inputReader().lines().noneMatch(line -> line.endsWith(address))) {
             throw new AssertionError(site.errorReader().readAllAsString());
         }
@@ -68,6 +72,9 @@ class ExampleSiteTest {
                 .run();
         Path unnamed = Files.copy(Path.of(clip), folder.resolve("clip without an extension"));
         Path misnamed = Files.copy(Path.of(photo), folder.resolve("<b>é 100%.mp4"));
+        String blocked = folder.resolve("blocked.jpg").toString();
+        ExternalCommand.of("convert", "-size", "64x64", "plasma:", blocked).run();
+        Folders.replace(blocklist, ExternalCommand.of("sha256sum", blocked).run());
         Path text = folder.resolve("notes.jpg");
         Folders.replace(text, "This is no picture.");
         Path huge = folder.resolve("huge.jpg");
@@ -87,6 +94,7 @@ class ExampleSiteTest {
                         clip,
                         unnamed.toString(),
                         misnamed.toString(),
+                        blocked,
                         text.toString(),
                         huge.toString())
                 .run());
@@ -95,6 +103,7 @@ class ExampleSiteTest {
                 .map(JsonNode::asText)
                 .satisfiesExactlyInAnyOrder(
                         error -> assertThat(error).contains("notes.jpg", "not a picture"),
+                        error -> assertThat(error).contains("blocked.jpg", "moderation service has refused"),
                         error -> assertThat(error).contains("huge.jpg", "too large"));
         assertThat(seen.path("tiles")).hasSize(5).allMatch(url -> url.asText().contains("/gallery-sizes/480/"));
         assertThat(seen.path("names")).map(JsonNode::asText).contains("clip.mov", "<b>é 100%.mp4");

@@ -1,6 +1,7 @@
 package dev.driftwood.continuation;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -12,6 +13,11 @@ import java.util.Optional;
 public sealed interface Effect {
     /** The name of the object that it is about. For a listing, the prefix. */
     String key();
+
+    /** The effect that decides where this one is best performed. */
+    default Effect placedAs() {
+        return this;
+    }
 
     /** Pins the object's current version, in order to read it. Answer: found or missing. */
     record Open(String key) implements Effect {}
@@ -129,6 +135,34 @@ public sealed interface Effect {
         }
     }
 
+    /** Asks for what the function's deployment set under this name. Answer: text or missing. */
+    record Setting(String key) implements Effect {}
+
+    /**
+     * Asks another service. Answer: {@link EffectAnswer.Reply}, or {@link EffectAnswer.Declined} if none came.
+     *
+     * @param object the whole of a version, which is sent in place of the body
+     */
+    record Fetch(
+            String method,
+            String url,
+            java.util.List<HeaderPart> headers,
+            ByteString body,
+            Optional<Read> object,
+            boolean isAfterCommit)
+            implements Effect {
+        /** Traces show it, so it leaves out the query. */
+        @Override
+        public String key() {
+            return url.split("\\?", 2)[0];
+        }
+
+        @Override
+        public Effect placedAs() {
+            return object.isPresent() ? object.get() : this;
+        }
+    }
+
     /** An effect that changes an object. Answer: written, or condition failed if it has a condition. */
     sealed interface Mutation extends Effect {
         /** What it writes, which for a delete is nothing. */
@@ -157,6 +191,7 @@ public sealed interface Effect {
     /**
      * @param contentType the media type that readers are told, or empty to have the key's extension decide
      * @param continues the object whose metadata it keeps: its own key after an edit, or the old one after a rename
+     * @param attributes its further headers and its tags, as the SDK names them
      */
     record Write(
             String key,
@@ -165,7 +200,8 @@ public sealed interface Effect {
             Optional<String> contentType,
             boolean isBlind,
             boolean keepsReplaced,
-            Optional<String> continues)
+            Optional<String> continues,
+            Map<String, String> attributes)
             implements Mutation {
         public Write(
                 String key,
@@ -174,7 +210,7 @@ public sealed interface Effect {
                 Optional<String> contentType,
                 boolean isBlind,
                 boolean keepsReplaced) {
-            this(key, bytes, condition, contentType, isBlind, keepsReplaced, Optional.empty());
+            this(key, bytes, condition, contentType, isBlind, keepsReplaced, Optional.empty(), Map.of());
         }
 
         public Write(String key, ByteString bytes, Condition condition) {

@@ -16,10 +16,15 @@ public sealed interface EffectAnswer {
 
     record Missing() implements EffectAnswer {}
 
+    record Text(String value) implements EffectAnswer {}
+
+    /** @param headers names and values in turn */
+    record Reply(int status, List<String> headers, ByteString body) implements EffectAnswer {}
+
     /** Its reads have this key, which is no object's and which the function never sees, and its source's version. */
     record Rendition(String key, long version, long size) implements EffectAnswer {}
 
-    /** There is no such rendition. A function that cannot do without it fails in this way. */
+    /** There is no such rendition, or no reply. A function that cannot do without it fails in this way. */
     record Declined(String code, String message) implements EffectAnswer {
         public static Declined because(String why) {
             return new Declined(Outcome.Failed.REJECTED, why);

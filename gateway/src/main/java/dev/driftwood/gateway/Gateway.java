@@ -27,7 +27,9 @@ import dev.driftwood.gateway.console.Console;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.keys.AccessKeys;
 import dev.driftwood.gateway.keys.KeyEndpoints;
-import dev.driftwood.gateway.notice.NoticeHosts;
+import dev.driftwood.gateway.outside.AllowedHosts;
+import dev.driftwood.gateway.outside.SecretEndpoints;
+import dev.driftwood.gateway.outside.Secrets;
 import dev.driftwood.gateway.render.ImgproxyEndpoints;
 import dev.driftwood.gateway.render.ImgproxySettings;
 import dev.driftwood.gateway.render.PresetEndpoints;
@@ -73,7 +75,8 @@ public final class Gateway implements AutoCloseable {
             UrlLifetime urlLifetime,
             Duration renditionMaxAge,
             ImgproxySettings imgproxy,
-            NoticeHosts noticeHosts,
+            AllowedHosts noticeHosts,
+            AllowedHosts fetchHosts,
             long bodyBytes,
             long connectionBytes) {}
 
@@ -87,6 +90,7 @@ public final class Gateway implements AutoCloseable {
             InvocationService functions,
             TriggerService triggers,
             NoticeService notices,
+            Secrets secrets,
             AdmissionController admission,
             Supplier<Readiness> readiness,
             Supplier<String> scrapeMetrics) {}
@@ -120,7 +124,8 @@ public final class Gateway implements AutoCloseable {
                         new ImgproxyEndpoints(renditions, settings.imgproxy(), node.store()).endpoints(),
                         renditions.endpoints(),
                         new BucketEndpoints(node.store()).endpoints(),
-                        new FunctionEndpoints(node.functions().functions()).endpoints(),
+                        new FunctionEndpoints(node.functions().functions(), settings.fetchHosts()).endpoints(),
+                        new SecretEndpoints(node.secrets()).endpoints(),
                         Stream.of(Trigger.Kind.values())
                                 .map(kind -> new TriggerEndpoints(
                                         kind,

@@ -46,6 +46,8 @@ import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
+import dev.driftwood.invocation.outside.OutsideClient;
+import dev.driftwood.invocation.outside.OutsideFeature;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
@@ -155,7 +157,8 @@ public final class InvocationService implements AutoCloseable {
     private volatile BooleanSupplier isGettingReady = () -> true;
     private volatile boolean isWarm;
 
-    public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
+    public InvocationService(Settings settings, Cluster cluster, OutsideClient outside, MeterRegistry metrics)
+            throws IOException {
         transport = cluster.transport();
         statistics = new InvocationStatistics(InstantSource.system(), metrics);
 
@@ -237,7 +240,8 @@ public final class InvocationService implements AutoCloseable {
                 new AttemptCommitter(coordinator, store),
                 new Forks(tasks),
                 reuse,
-                new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store));
+                new OutsideFeature(
+                        outside, new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store)));
         attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),

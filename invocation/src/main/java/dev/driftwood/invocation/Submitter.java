@@ -2,6 +2,7 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.function.FunctionSettings;
 import dev.driftwood.invocation.home.AcceptanceTimes;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
@@ -127,6 +128,7 @@ record Submitter(
             throws HomeUnreachable {
         // The breaker is asked first, since that is also what makes it probe the shards that no call has met.
         return permit.knownObstacle().isEmpty()
+                && !FunctionSettings.mayFetch(permit.request().getCode())
                 && (breaker.isAnyOpen() || isWorthStartingEarly(permit, wait) || mayHaveToBeRefused(permit.request()))
                 && (!permit.mayBeAResend() || secondSends.countEarlyRun(send, isHeldBack(permit.request())));
     }
@@ -172,6 +174,7 @@ record Submitter(
         String code = request.getCode().getHash();
         Duration cpu = host.usualCpu(code);
         if (cpu.isPositive()
+                && !FunctionSettings.mayFetch(request.getCode())
                 && !isHeldBack(request)
                 && waiter.takeHedge(
                         () -> isLost ? host.admitRetry(cpu) : host.admitHedge(code) && speculation.tryHedge(cpu))

@@ -9,7 +9,11 @@ import dev.driftwood.gateway.ClientPort;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.keys.AccessKeys;
-import dev.driftwood.gateway.notice.WebhookSender;
+import dev.driftwood.gateway.outside.ClusterPorts;
+import dev.driftwood.gateway.outside.FetchSender;
+import dev.driftwood.gateway.outside.OutboundHttp;
+import dev.driftwood.gateway.outside.Secrets;
+import dev.driftwood.gateway.outside.WebhookSender;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.notice.NoticeService;
 import dev.driftwood.invocation.trigger.TriggerService;
@@ -22,6 +26,7 @@ import dev.driftwood.node.config.NodeConfig;
 import dev.driftwood.replication.RatisGroups;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
 import dev.driftwood.store.ReplicatedStore;
 import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.store.file.RetiredFiles;
@@ -98,7 +103,12 @@ final class Node implements AutoCloseable {
                 store,
                 admission,
                 config.transport().secret());
-        functions = own(new InvocationService(config.functions(), cluster, meters));
+        var ownPorts = new ClusterPorts(
+                () -> maps.current().members().stream().map(Member::address).toList(),
+                config.gateway().address().getPort());
+        var secrets = new Secrets(store.catalog(), config.transport().secret());
+        var fetches = new FetchSender(own(new OutboundHttp(config.gateway().fetchHosts(), ownPorts)), secrets);
+        functions = own(new InvocationService(config.functions(), cluster, fetches, meters));
         var keys = new AccessKeys(store.catalog(), config.gateway().credentials(), InstantSource.system());
         var triggers = own(new TriggerService(
                 cluster,
@@ -107,8 +117,11 @@ final class Node implements AutoCloseable {
                 config.functions().cores(),
                 meters));
 
-        var webhooks = own(new WebhookSender(
-                config.gateway().noticeHosts(), config.gateway().credentials(), InstantSource.system()));
+        var webhooks = new WebhookSender(
+                own(new OutboundHttp(config.gateway().noticeHosts(), ownPorts)),
+                fetches,
+                config.gateway().credentials(),
+                InstantSource.system());
         var notices = own(new NoticeService(cluster, webhooks, InstantSource.system(), MonotonicClock.SYSTEM, meters));
         MachineMeters.register(config, meters);
         config.transport().tls().ifPresent(tls -> watchCertificates(tls));
@@ -131,6 +144,7 @@ final class Node implements AutoCloseable {
                 functions,
                 triggers,
                 notices,
+                secrets,
                 admission,
                 health::readiness,
                 meters::scrape);

@@ -104,6 +104,8 @@ public final class RunCommand implements Callable<Integer> {
             case Effect.Stat(var key) -> "stat " + key;
             case Effect.Read read -> "read " + read.key() + ", " + read.length() + " bytes at " + read.offset();
             case Effect.Refetch(var read) -> describe(read);
+            case Effect.Setting(var name) -> "read the setting " + name;
+            case Effect.Fetch fetch -> "fetch " + fetch.key();
             case Effect.Look(var look) -> "look at " + look;
             case Effect.Fork(int tasks) -> "fork " + tasks + " tasks";
             case Effect.List list -> "list " + list.prefix();

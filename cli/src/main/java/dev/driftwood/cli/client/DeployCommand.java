@@ -10,6 +10,7 @@ import dev.driftwood.tooling.Folders;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,22 @@ public final class DeployCommand implements Runnable {
             paramLabel = "NAME=N",
             description = "memory_bytes, cpu_ms, output_bytes, written_bytes or effects.")
     Map<String, Long> limits = new LinkedHashMap<>();
+
+    @Option(
+            names = "--fetch",
+            paramLabel = "ORIGIN",
+            description = "May ask this origin, such as https://api.example.com.")
+    List<String> origins = new ArrayList<>();
+
+    @Option(names = "--secret", paramLabel = "NAME", description = "May send this secret to those origins.")
+    List<String> secrets = new ArrayList<>();
+
+    @Option(
+            names = "--set",
+            paramLabel = "NAME=VALUE",
+            description =
+                    "A setting that it can read. Each of these three replaces all of its kind, and '' leaves none.")
+    List<String> settings = new ArrayList<>();
 
     @Option(
             names = "--invoke",
@@ -121,6 +138,9 @@ public final class DeployCommand implements Runnable {
         var query = new StringJoiner("&", "?", "");
         grants.read.forEach(prefix -> query.add("read=" + NodeClient.escape(prefix)));
         grants.write.forEach(prefix -> query.add("write=" + NodeClient.escape(prefix)));
+        origins.forEach(origin -> query.add("fetch=" + NodeClient.escape(origin)));
+        secrets.forEach(name -> query.add("secret=" + NodeClient.escape(name)));
+        settings.forEach(setting -> query.add("set=" + NodeClient.escape(setting)));
         limits.forEach((name, limit) -> query.add(NodeClient.escape(name) + "=" + limit));
         return "/v1/functions/" + NodeClient.escape(function) + query;
     }

@@ -98,6 +98,16 @@ final class EffectSuspender {
         unlessRejected(answerTo(new Effect.Look(look)));
     }
 
+    /** As {@link #perform}, for an effect that holds a copy of so many bytes and writes no object. */
+    EffectAnswer carry(long bytes, Supplier<Effect> effect) {
+        if (arrived == null) {
+            reservation.takeOnHeap(bytes);
+        }
+        EffectAnswer answer = perform(effect.get());
+        reservation.giveBackOnHeap(bytes);
+        return answer;
+    }
+
     /** The effect is built only once it is paid for, because that copies its bytes. */
     EffectAnswer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
         requireWritable(0);

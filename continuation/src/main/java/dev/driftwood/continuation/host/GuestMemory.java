@@ -109,6 +109,15 @@ final class GuestMemory {
         return isExact ? Optional.of(text) : Optional.empty();
     }
 
+    /** Texts that each end with a NUL. */
+    List<String> fields(long address, long length, int most) {
+        String all = exactText(address, length, most)
+                .filter(text -> length <= most && (text.isEmpty() || text.endsWith("\0")))
+                .orElseThrow(() -> misuse("headers or attributes that are not UTF-8 of at most " + most + " bytes"));
+        List<String> fields = List.of(all.split("\0", -1));
+        return fields.subList(0, fields.size() - 1);
+    }
+
     long size() {
         return slot.size();
     }

@@ -23,6 +23,9 @@ public final class Imports {
         yielding(SDK + "list", "iiiiii:i", SdkCalls::list);
         yielding(SDK + "write", "iiiiIi:i", SdkCalls::write);
         yielding(SDK + "write_typed", "iiiiIiii:i", SdkCalls::writeTyped);
+        yielding(SDK + "write_described", "iiiiIiii:i", SdkCalls::writeDescribed);
+        yielding(SDK + "fetch", "iiiiiii:i", OutsideCalls::fetch);
+        yielding(SDK + "setting", "iiii:i", OutsideCalls::setting);
         yielding(SDK + "append", "iiiii:i", SdkCalls::append);
         yielding(SDK + "delete", "iiI:i", SdkCalls::delete);
         yielding(SDK + "fork", "ii:i", ForkCalls::fork);

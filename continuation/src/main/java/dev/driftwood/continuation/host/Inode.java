@@ -9,6 +9,7 @@ import dev.driftwood.continuation.wire.InodeState;
 import dev.driftwood.continuation.wire.InodeState.Change;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -250,7 +251,8 @@ final class Inode {
                 ? new Condition.Always()
                 : Objects.requireNonNullElse(pin, PinnedVersion.none(name)).isCurrent();
         Optional<String> continues = change == Change.EDITED ? Optional.of(name) : movedFrom;
-        return new Effect.Write(name, draft.snapshot(), condition, Optional.empty(), isBlind, keepsReplaced, continues);
+        return new Effect.Write(
+                name, draft.snapshot(), condition, Optional.empty(), isBlind, keepsReplaced, continues, Map.of());
     }
 
     /** Whether all that it asks of the store is that the object exists, whoever made it. */

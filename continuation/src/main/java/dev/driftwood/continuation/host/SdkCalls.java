@@ -19,7 +19,9 @@ import dev.driftwood.wasm.mapped.MappedBytes;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -48,12 +50,13 @@ final class SdkCalls {
     private static final int MAX_CODE_BYTES = 64;
     private static final int MAX_MESSAGE_BYTES = 4096;
     private static final int MAX_CONTENT_TYPE_BYTES = 255;
+    private static final int MAX_ATTRIBUTE_BYTES = 16 << 10;
 
     /** A content type is later sent as an HTTP header, so it may hold no line break or other control character. */
     private static final Pattern CONTENT_TYPE = Pattern.compile("[\\w!#$&^.+-]+/[\\w!#$&^.+-]+( *;[ -~]*[!-~])?");
 
     private static final int DONE = 0;
-    private static final int MISSING = -1;
+    static final int MISSING = -1;
     private static final int CONDITION_FAILED = -2;
 
     private static final int ALWAYS = -1;
@@ -104,7 +107,7 @@ final class SdkCalls {
     }
 
     /** Returns the whole length. */
-    private static long copyWhatFits(ByteString bytes, MemorySegment buffer) {
+    static long copyWhatFits(ByteString bytes, MemorySegment buffer) {
         bytes.substring(0, (int) Math.min(bytes.size(), buffer.byteSize())).copyTo(buffer.asByteBuffer());
         return bytes.size();
     }
@@ -186,26 +189,47 @@ final class SdkCalls {
     }
 
     static long write(HostState environment, Arguments call) {
-        return write(environment, call, Optional.empty());
+        return write(environment, call, Optional.empty(), Map.of());
     }
 
     static long writeTyped(HostState environment, Arguments call) {
-        String type = environment.memory.text(call.u32(6), call.u32(7), MAX_CONTENT_TYPE_BYTES);
-        if (call.u32(7) > MAX_CONTENT_TYPE_BYTES || !CONTENT_TYPE.matcher(type).matches()) {
+        String type = environment.memory.text(call.u32(6), call.u32(7), MAX_CONTENT_TYPE_BYTES + 1);
+        return write(environment, call, Optional.of(type), Map.of());
+    }
+
+    static long writeDescribed(HostState environment, Arguments call) {
+        List<String> fields = environment.memory.fields(call.u32(6), call.u32(7), MAX_ATTRIBUTE_BYTES);
+        var attributes = new HashMap<String, String>();
+        for (int at = 0; at < fields.size(); at += 2) {
+            if (at + 1 == fields.size() || attributes.put(fields.get(at), fields.get(at + 1)) != null) {
+                throw GuestMemory.misuse("an attribute that is given twice, or has no value");
+            }
+        }
+        return write(environment, call, Optional.ofNullable(attributes.remove("content-type")), attributes);
+    }
+
+    private static long write(
+            HostState environment, Arguments call, Optional<String> type, Map<String, String> attributes) {
+        if (type.filter(text -> text.length() > MAX_CONTENT_TYPE_BYTES
+                        || !CONTENT_TYPE.matcher(text).matches())
+                .isPresent()) {
             throw GuestMemory.misuse("a content type that is not TYPE/SUBTYPE in at most " + MAX_CONTENT_TYPE_BYTES
                     + " characters of printable ASCII");
         }
-        return write(environment, call, Optional.of(type));
-    }
-
-    private static long write(HostState environment, Arguments call, Optional<String> type) {
         Condition condition = condition(call.i64(4));
         return mutate(
                 environment,
                 call,
                 call.u32(5),
-                (key, bytes, isBlind) ->
-                        new Effect.Write(key, bytes, condition, type, isBlind, environment.keepsVersionOf(key)));
+                (key, bytes, isBlind) -> new Effect.Write(
+                        key,
+                        bytes,
+                        condition,
+                        type,
+                        isBlind,
+                        environment.keepsVersionOf(key),
+                        Optional.empty(),
+                        attributes));
     }
 
     static long append(HostState environment, Arguments call) {

@@ -29,6 +29,8 @@ public final class LocalTransaction {
             case Effect.Refetch(var read) -> read(read);
             case Effect.List list -> overlay.list(list, objects);
             case Effect.Mutation mutation -> overlay.write(mutation, objects);
+            case Effect.Setting _ -> new EffectAnswer.Missing();
+            case Effect.Fetch _ -> new EffectAnswer.Rejected("only a cluster can fetch; deploy it with --fetch");
             case Effect.Look _ -> new EffectAnswer.Proceed();
             case Effect.OpenRendition _ -> EffectAnswer.Declined.because("only a cluster has other functions");
             case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");

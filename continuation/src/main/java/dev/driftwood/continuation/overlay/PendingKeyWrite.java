@@ -47,7 +47,7 @@ record PendingKeyWrite(DraftState state) {
             case Effect.Write write -> {
                 next.setIsLock(state.getIsLock() || write.condition() instanceof Condition.IfAbsent);
                 write.contentType().ifPresent(begun::setContentType);
-                yield begun.setStart(Start.PUT);
+                yield begun.setStart(Start.PUT).putAllAttributes(write.attributes());
             }
             // An object that an append creates has no type, whatever its name.
             case Effect.Append _ -> isDeleted() ? begun.setStart(Start.PUT).setContentType("") : content().toBuilder();
@@ -68,6 +68,7 @@ record PendingKeyWrite(DraftState state) {
         DraftState.Builder next = state.toBuilder();
         Content.Builder put = next.getContentsBuilder(next.getContentsCount() - 1);
         boolean isMoved = !source.equals(key());
+        put.putAllAttributes(before.getAttributesMap());
         if (before.getStart() == Start.STORED) {
             put.getKeptBuilder().setOfKey(source).setHasSameBytes(isMoved && before.getPiecesCount() == 0);
         } else if (before.hasKept()) {

@@ -122,8 +122,11 @@ final class PausedContinuation implements Continuation {
     private static boolean fits(Effect effect, EffectAnswer answer) {
         return switch (answer) {
             case EffectAnswer.Rejected _ -> true;
-            case EffectAnswer.Found _, EffectAnswer.Missing _ ->
-                effect instanceof Effect.Open || effect instanceof Effect.Stat;
+            case EffectAnswer.Found _ -> effect instanceof Effect.Open || effect instanceof Effect.Stat;
+            case EffectAnswer.Missing _ ->
+                effect instanceof Effect.Open || effect instanceof Effect.Stat || effect instanceof Effect.Setting;
+            case EffectAnswer.Text _ -> effect instanceof Effect.Setting;
+            case EffectAnswer.Reply _ -> effect instanceof Effect.Fetch;
             case EffectAnswer.Bytes bytes ->
                 (effect instanceof Effect.Refetch(var again) ? again : effect) instanceof Effect.Read read
                         && read.length() == bytes.length();
@@ -131,7 +134,8 @@ final class PausedContinuation implements Continuation {
                 effect instanceof Effect.List list
                         && entries.size() <= list.limit()
                         && entries.stream().allMatch(entry -> entry.key().startsWith(list.prefix()));
-            case EffectAnswer.Rendition _, EffectAnswer.Declined _ -> effect instanceof Effect.OpenRendition;
+            case EffectAnswer.Rendition _ -> effect instanceof Effect.OpenRendition;
+            case EffectAnswer.Declined _ -> effect instanceof Effect.OpenRendition || effect instanceof Effect.Fetch;
             case EffectAnswer.Proceed _ -> effect instanceof Effect.Look;
             case EffectAnswer.Task task ->
                 effect instanceof Effect.Fork(int tasks) && task.index() >= 0 && task.index() < tasks;

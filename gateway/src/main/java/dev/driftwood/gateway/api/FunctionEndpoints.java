@@ -8,7 +8,10 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.outside.AllowedHosts;
+import dev.driftwood.gateway.outside.EnvironmentChange;
 import dev.driftwood.gateway.route.AcceptedInputs;
+import dev.driftwood.invocation.function.Deployer;
 import dev.driftwood.invocation.function.Deployment;
 import dev.driftwood.invocation.function.DeploymentStage;
 import dev.driftwood.invocation.function.EngineChoice;
@@ -18,6 +21,7 @@ import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.function.GrantsExceededException;
 import dev.driftwood.invocation.function.NodeEngine;
+import dev.driftwood.invocation.wire.Environment;
 import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,10 +34,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Deploys, lists, rolls back and deletes functions. A deployment's limits and grants are query parameters, named as its reply names them. */
-public record FunctionEndpoints(Functions functions) {
+public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
     private static final long MOST_ADMITTED_BYTES = 4 << 20;
 
     private static final String MEMORY = "memory_bytes";
@@ -49,6 +54,9 @@ public record FunctionEndpoints(Functions functions) {
             String deployed,
             Map<String, Long> limits,
             Map<String, List<String>> grants,
+            List<String> fetch,
+            List<String> secrets,
+            Map<String, String> settings,
             EngineChoice engine,
             @Nullable String compileError,
             @Nullable String startUpError) {
@@ -64,6 +72,10 @@ public record FunctionEndpoints(Functions functions) {
                             function.grants().read(),
                             "write",
                             function.grants().write())),
+                    function.environment().getOriginsList(),
+                    function.environment().getSecretsList(),
+                    new TreeMap<>(function.environment().getSettingsList().stream()
+                            .collect(Collectors.toMap(Environment.Setting::getName, Environment.Setting::getValue))),
                     function.engine(),
                     function.compileError().orElse(null),
                     function.startUpError().orElse(null));
@@ -85,7 +97,17 @@ public record FunctionEndpoints(Functions functions) {
         return List.of(
                 Endpoint.of("deploy", "PUT", "/v1/functions/{name}", this::deploy)
                         .accepting(AcceptedInputs.NONE
-                                .withParameters(MEMORY, CPU, OUTPUT, WRITTEN, EFFECTS, "read...", "write...")
+                                .withParameters(
+                                        MEMORY,
+                                        CPU,
+                                        OUTPUT,
+                                        WRITTEN,
+                                        EFFECTS,
+                                        "read...",
+                                        "write...",
+                                        "fetch...",
+                                        "secret...",
+                                        "set...")
                                 .withBody())
                         .openTo(Audience.DEPLOYERS),
                 Endpoint.of("list_versions", "GET", "/v1/functions/{name}/versions", call -> versions(call.variable()))
@@ -117,16 +139,16 @@ public record FunctionEndpoints(Functions functions) {
         InputStream body = call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES);
         long length = call.request().length();
         try (var _ = call.admission().admit(length < 0 ? MOST_ADMITTED_BYTES : Math.min(length, MOST_ADMITTED_BYTES))) {
-            return functions.beginDeployment(
-                    call.variable(),
-                    StrippedModule.read(body),
-                    change,
-                    call.caller().grants());
+            return functions.beginDeployment(call.variable(), StrippedModule.read(body), change, deployerOf(call));
         } catch (GrantsExceededException e) {
-            throw ErrorCode.ACCESS_DENIED.because(e.getMessage() + " Name the prefixes that it reads and writes.");
+            throw ErrorCode.ACCESS_DENIED.because(e.getMessage() + " Name only grants that the key has.");
         } catch (InvalidModuleException e) {
             throw ErrorCode.INVALID_FUNCTION.because(String.valueOf(e.getMessage()));
         }
+    }
+
+    private static Deployer deployerOf(Endpoint.Call call) {
+        return new Deployer(call.caller().grants(), call.caller().isOwner());
     }
 
     private static Description complete(Deployment deployment, Consumer<DeploymentStage> progress)
@@ -160,10 +182,7 @@ public record FunctionEndpoints(Functions functions) {
         }
         try {
             FunctionVersion serving = functions
-                    .rollBack(
-                            name,
-                            version.stream().mapToLong(Long::parseLong).findAny(),
-                            call.caller().grants())
+                    .rollBack(name, version.stream().mapToLong(Long::parseLong).findAny(), deployerOf(call))
                     .orElseThrow(() -> ErrorCode.VERSION_NOT_KEPT.because(
                             "'" + name + "' keeps no version " + version.orElse("from before the present one") + "."));
             return Json.response(200, Description.of(serving));
@@ -206,7 +225,7 @@ public record FunctionEndpoints(Functions functions) {
     }
 
     /** Each limit stays unless it is named. The grants stay unless one is named, and are then only what is named. */
-    private static UnaryOperator<FunctionSettings> changeIn(RequestTarget query) throws RequestFailure {
+    private UnaryOperator<FunctionSettings> changeIn(RequestTarget query) throws RequestFailure {
         Optional<Grants> grants = query.has("read") || query.has("write")
                 ? Optional.of(Permissions.parseGrants(query.all("read"), query.all("write")))
                 : Optional.empty();
@@ -216,7 +235,11 @@ public record FunctionEndpoints(Functions functions) {
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw ErrorCode.INVALID_ARGUMENT.because("Bad limit: " + e.getMessage() + ".");
         }
-        return before -> new FunctionSettings(limitsIn(query, before.limits()), grants.orElse(before.grants()));
+        EnvironmentChange environment = EnvironmentChange.in(query, fetchHosts);
+        return before -> new FunctionSettings(
+                limitsIn(query, before.limits()),
+                grants.orElse(before.grants()),
+                environment.applyTo(before.environment()));
     }
 
     private static Limits limitsIn(RequestTarget query, Limits before) {

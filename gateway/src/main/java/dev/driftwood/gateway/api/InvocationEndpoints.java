@@ -14,7 +14,7 @@ import dev.driftwood.gateway.http.QuickRefusal;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.notice.NoticeHosts;
+import dev.driftwood.gateway.outside.AllowedHosts;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.CallForwarder;
 import dev.driftwood.invocation.InvocationRecord;
@@ -64,12 +64,12 @@ public final class InvocationEndpoints {
 
     private final Invocations invocations;
     private final CallForwarder forwarder;
-    private final NoticeHosts receivers;
+    private final AllowedHosts receivers;
     private final Consumer<String> onRefused;
 
     /** @param onRefused is told the function's name whenever a send is refused for overload or an unavailable shard */
     public InvocationEndpoints(
-            Invocations invocations, CallForwarder forwarder, NoticeHosts receivers, Consumer<String> onRefused) {
+            Invocations invocations, CallForwarder forwarder, AllowedHosts receivers, Consumer<String> onRefused) {
         this.receivers = receivers;
         this.onRefused = onRefused;
         this.invocations = invocations;
@@ -196,7 +196,7 @@ public final class InvocationEndpoints {
         return new InvocationRequest.Handling(
                 PREFERS_BACKGROUND.matcher(request.header("Prefer").orElse("")).find(),
                 wait.isZero(),
-                receiver.isPresent() ? receivers.check(receiver.get()).toString() : "",
+                receiver.isPresent() ? receivers.check(receiver.get()).uri().toString() : "",
                 request.header("Idempotency-Key").isEmpty()
                         || PREFERS_FIRST_SEND
                                 .matcher(request.header("Prefer").orElse(""))

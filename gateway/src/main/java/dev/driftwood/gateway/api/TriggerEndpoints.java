@@ -5,7 +5,7 @@ import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.notice.NoticeHosts;
+import dev.driftwood.gateway.outside.AllowedHosts;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.invocation.function.Functions;
@@ -37,7 +37,7 @@ public final class TriggerEndpoints {
     private final TriggerAccess access;
     private final Functions functions;
     private final ObjectStore store;
-    private final NoticeHosts receivers;
+    private final AllowedHosts receivers;
     private final ShardSurveys surveys;
     private final InstantSource clock;
 
@@ -46,7 +46,7 @@ public final class TriggerEndpoints {
             TriggerService triggers,
             Functions functions,
             ObjectStore store,
-            NoticeHosts receivers,
+            AllowedHosts receivers,
             ShardSurveys surveys,
             InstantSource clock) {
         this.kind = kind;

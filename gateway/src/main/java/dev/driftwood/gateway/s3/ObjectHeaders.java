@@ -9,11 +9,13 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,15 +23,13 @@ import java.util.stream.Stream;
 /** Between an object's metadata and HTTP headers. Stored metadata is keyed by the header's name in lower case. */
 final class ObjectHeaders {
     static final String VERSION = "X-Driftwood-Version";
-    static final String USER_PREFIX = "x-amz-meta-";
+    static final String USER_PREFIX = MetadataRules.USER_PREFIX;
 
     /** The gateway keeps notes of its own in metadata, under names that start with this. No header's name can. */
     static final String NOTE_PREFIX = Metadata.NOTE_PREFIX;
 
     private static final String OVERRIDE_PREFIX = "response-";
     private static final int ENTRY_OVERHEAD_BYTES = 160;
-    private static final int MAX_METADATA_BYTES = 2 * 1024;
-    private static final int MAX_STANDARD_VALUE_BYTES = 1024;
     private static final Set<String> STANDARD = Set.of(
             "cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires");
 
@@ -60,18 +60,9 @@ final class ObjectHeaders {
         // That coding belongs to the upload, which has been unwrapped by now.
         kept.computeIfPresent("content-encoding", (_, codings) -> withoutAwsChunked(codings));
         kept.remove("content-encoding", "");
-        int userBytes = 0;
-        for (var entry : kept.entrySet()) {
-            if (entry.getKey().startsWith(USER_PREFIX)) {
-                userBytes += entry.getKey().length()
-                        - USER_PREFIX.length()
-                        + entry.getValue().length();
-            } else if (entry.getValue().length() > MAX_STANDARD_VALUE_BYTES) {
-                throw tooLarge(entry.getKey(), MAX_STANDARD_VALUE_BYTES);
-            }
-        }
-        if (userBytes > MAX_METADATA_BYTES) {
-            throw tooLarge("User metadata", MAX_METADATA_BYTES);
+        Optional<String> excess = MetadataRules.excessIn(kept);
+        if (excess.isPresent()) {
+            throw ErrorCode.METADATA_TOO_LARGE.because(excess.get());
         }
         String contentType = kept.remove("content-type");
         return new Metadata(contentType == null ? Metadata.NONE.contentType() : contentType, kept)
@@ -144,9 +135,5 @@ final class ObjectHeaders {
             upload.header(checksum.header()).ifPresent(value -> response.with(checksum.header(), value));
         }
         return response;
-    }
-
-    private static RequestFailure tooLarge(String what, int limit) {
-        return ErrorCode.METADATA_TOO_LARGE.because(what + " may have at most " + limit + " bytes.");
     }
 }

@@ -1,20 +1,17 @@
 package dev.driftwood.gateway.s3;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.driftwood.gateway.http.ErrorCode;
-import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MetadataRules;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** The tags of an object or a bucket. They are stored in the form of the header, as {@code KEY=VALUE&...}. */
 record Tags(List<RequestTarget.Parameter> pairs) {
@@ -23,13 +20,10 @@ record Tags(List<RequestTarget.Parameter> pairs) {
     /** Of a reply. s3cmd sends it back in a copy, where it asks for nothing. */
     static final String COUNT_HEADER = HEADER + "-count";
 
-    static final String ATTRIBUTE = Metadata.ATTRIBUTE_PREFIX + "tags";
-    static final int MAX_ON_AN_OBJECT = 10;
+    static final String ATTRIBUTE = MetadataRules.TAGS;
+    static final int MAX_ON_AN_OBJECT = MetadataRules.MAX_TAGS_ON_AN_OBJECT;
     static final int MAX_ON_A_BUCKET = 50;
 
-    private static final int MAX_KEY_LENGTH = 128;
-    private static final int MAX_VALUE_LENGTH = 256;
-    private static final Pattern TEXT = Pattern.compile("[^\\p{Cntrl}\\x{FFFE}\\x{FFFF}]*");
     private static final Map<String, Set<String>> SCHEMA =
             Map.of("Tagging", Set.of("TagSet"), "TagSet", Set.of("Tag"), "Tag", Set.of("Key", "Value"));
 
@@ -56,26 +50,19 @@ record Tags(List<RequestTarget.Parameter> pairs) {
     }
 
     private Tags checked(int most) throws RequestFailure {
-        var keys = new HashSet<String>();
-        for (RequestTarget.Parameter tag : pairs) {
-            if (!keys.add(tag.name()) || keys.size() > most) {
-                throw ErrorCode.INVALID_TAG.because("There may be " + most + " tags, each with a key of its own.");
-            }
-            if (tag.name().isEmpty()
-                    || tag.name().length() > MAX_KEY_LENGTH
-                    || tag.value().length() > MAX_VALUE_LENGTH
-                    || !TEXT.matcher(tag.name() + tag.value()).matches()) {
-                throw ErrorCode.INVALID_TAG.because("A tag's key has 1 to " + MAX_KEY_LENGTH
-                        + " printable characters, and its value up to " + MAX_VALUE_LENGTH + ".");
-            }
+        Optional<String> fault = MetadataRules.faultIn(entries(), most);
+        if (fault.isPresent()) {
+            throw ErrorCode.INVALID_TAG.because(fault.get());
         }
         return this;
     }
 
     String encode() {
-        return pairs.stream()
-                .map(tag -> PercentEncoding.encode(tag.name()) + "=" + PercentEncoding.encode(tag.value()))
-                .collect(joining("&"));
+        return MetadataRules.encode(entries());
+    }
+
+    private List<Map.Entry<String, String>> entries() {
+        return pairs.stream().map(tag -> Map.entry(tag.name(), tag.value())).toList();
     }
 
     Response toResponse() {

@@ -49,6 +49,12 @@ paths:
           description: Prefixes that it may read. Either of `read` and `write` replaces both. With neither, its grants stay, and a new function may reach every bucket
           schema: {$ref: "#/components/schemas/Prefixes"}
         - {name: write, in: query, schema: {$ref: "#/components/schemas/Prefixes"}}
+        - name: fetch
+          in: query
+          description: Origins that it may ask. This and the next two each replace all of their kind, and an empty value leaves none
+          schema: {type: array, items: {type: string}}
+        - {name: secret, in: query, description: The names of secrets that it may send there, schema: {type: array, items: {type: string}}}
+        - {name: set, in: query, description: Its settings as NAME=VALUE, schema: {type: array, items: {type: string}}}
       requestBody:
         required: true
         description: At most 256 MiB, and 80 MiB without its debug sections
@@ -758,6 +764,58 @@ paths:
           content: {application/json: {schema: {type: object, required: [format], properties: {format: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/secrets:
+    get:
+      operationId: list_secrets
+      summary: The names of the secrets. No request returns a value
+      responses:
+        "200":
+          description: The secrets
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [secrets]
+                properties:
+                  secrets:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, modified]
+                      properties: {name: {type: string}, modified: {type: string, format: date-time}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/secrets/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: put_secret
+      summary: Set a secret, and return once no node would send an earlier value
+      requestBody:
+        required: true
+        description: One line of printable ASCII, of at most 8 KiB
+        content:
+          text/plain: {}
+      responses:
+        "200":
+          description: It has been set
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_secret
+      summary: Delete a secret
+      responses:
+        "200":
+          description: It has been deleted
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [deleted], properties: {deleted: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/keys:
     post:
       operationId: create_key
@@ -1360,6 +1418,9 @@ components:
           type: object
           required: [read, write]
           additionalProperties: {$ref: "#/components/schemas/Prefixes"}
+        fetch: {type: array, items: {type: string}, description: The origins that it may ask}
+        secrets: {type: array, items: {type: string}}
+        settings: {type: object, additionalProperties: {type: string}}
         engine: {enum: [native, jvm], description: The fastest engine that it has been compiled for}
         compile_error: {type: [string, "null"], description: Why the native compiler rejected it}
         start_up_error: {type: [string, "null"], description: "Why its start-up could not be captured, so that each call runs it"}

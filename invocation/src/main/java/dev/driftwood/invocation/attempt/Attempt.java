@@ -22,6 +22,7 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.OutsideProgress;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
@@ -65,6 +66,7 @@ public final class Attempt implements CommittingAttempt {
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
+    private OutsideProgress outside = OutsideProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
     private boolean isRetry;
@@ -132,6 +134,7 @@ public final class Attempt implements CommittingAttempt {
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.earlierOutputs = luggage.getEarlierOutputs();
         attempt.capture = luggage.getCapture();
+        attempt.outside = luggage.getOutside();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
         return luggage.hasNumber() ? attempt.within(Duration.ofNanos(1000 * luggage.getTimeLeftMicros())) : attempt;
@@ -164,6 +167,9 @@ public final class Attempt implements CommittingAttempt {
         if (!capture.equals(CaptureProgress.getDefaultInstance())) {
             luggage.setCapture(capture);
         }
+        if (outside.getRequests() > 0) {
+            luggage.setOutside(outside);
+        }
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
     }
 
@@ -187,6 +193,7 @@ public final class Attempt implements CommittingAttempt {
         payForOverlay();
         journey.restart();
         capture = CaptureProgress.getDefaultInstance();
+        outside = OutsideProgress.getDefaultInstance();
         reused = false;
     }
 
@@ -430,7 +437,7 @@ public final class Attempt implements CommittingAttempt {
 
     /** About what its request takes, which its function pays for unless that is spilled. */
     public long heapBytes() {
-        return (long) request.getSerializedSize() + capture.getSerializedSize();
+        return (long) request.getSerializedSize() + capture.getSerializedSize() + outside.getSerializedSize();
     }
 
     /** Call it after each effect. It may wait for memory. */
@@ -472,6 +479,15 @@ public final class Attempt implements CommittingAttempt {
         capture = progress;
     }
 
+    /** What its run has asked of other services. */
+    public OutsideProgress outside() {
+        return outside;
+    }
+
+    public void askedOutside(OutsideProgress progress) {
+        outside = progress;
+    }
+
     public void dependOn(CaptureProgress more) {
         capture = RenditionDependencies.merge(capture, more);
     }
@@ -501,7 +517,8 @@ public final class Attempt implements CommittingAttempt {
                 .setReused(reused);
         switch (outcome) {
             case Outcome.Returned _ -> throw new IllegalStateException("only a task returns");
-            case Outcome.Succeeded(var stdout, var _) -> ending.setResult(stdout);
+            case Outcome.Succeeded(var stdout, var _) ->
+                ending.setResult(stdout).addAllAfterCommit(outside.getAfterCommitList());
             case Outcome.Failed(var code, var message, var _) ->
                 ending.setFault(Fault.newBuilder()
                         .setCode(head(code, MAX_MESSAGE_CHARS))

@@ -12,7 +12,6 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import java.net.URLConnection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Puts what an attempt has written into the store's terms. */
@@ -71,6 +70,8 @@ final class ChangeSetBuilder {
         String type = content.hasContentType()
                 ? content.getContentType()
                 : URLConnection.guessContentTypeFromName(name.key());
-        return type == null || type.isEmpty() ? Metadata.NONE : new Metadata(type, Map.of());
+        return new Metadata(
+                type == null || type.isEmpty() ? Metadata.NONE.contentType() : type,
+                WrittenAttributes.of(content.getAttributesMap()).asStored());
     }
 }

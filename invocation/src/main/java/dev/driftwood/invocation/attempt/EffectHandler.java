@@ -49,11 +49,11 @@ public record EffectHandler(
             try (rest;
                     ReadBuffer buffer = store.bufferFor(attempt)) {
                 boolean isPlaced = effects.isPlaced(effect);
-                if (isPlaced && ships(attempt, effect, rest)) {
+                if (isPlaced && ships(attempt, effect.placedAs(), rest)) {
                     return Optional.empty();
                 }
                 AttemptInputs.beforeReading(attempt, store);
-                boolean pulls = isPlaced && store.startPulling(effect, attempt.journey());
+                boolean pulls = isPlaced && store.startPulling(effect.placedAs(), attempt.journey());
                 attempt.times().enter(Phase.of(effect, pulls));
                 EffectAnswer answer = effects.perform(effect, rest, buffer);
                 attempt.journey().resumed(effect, rest, pulls);

@@ -35,7 +35,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             case Effect.List list -> overlay.list(list, new Beneath(this, effect));
             case Effect.Mutation mutation -> write(mutation);
 
-            case Effect.Fork _, Effect.Look _, Effect.OpenRendition _ ->
+            case Effect.Fork _, Effect.Look _, Effect.Setting _, Effect.Fetch _, Effect.OpenRendition _ ->
                 throw new IllegalArgumentException(effect + " is not about objects");
         };
         attempt.payForOverlay();
@@ -63,7 +63,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
 
     private EffectAnswer write(Effect.Mutation mutation) throws PermanentFailureException {
         refuseIfStarved(mutation.key());
-        Optional<EffectAnswer> rejected = store.rejectWrite(mutation.key());
+        Optional<EffectAnswer> rejected = store.rejectWrite(mutation.key()).or(() -> rejectAttributes(mutation));
         if (rejected.isPresent()) {
             return rejected.get();
         }
@@ -81,6 +81,14 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             }
         }
         return answer;
+    }
+
+    private static Optional<EffectAnswer> rejectAttributes(Effect.Mutation mutation) {
+        return mutation instanceof Effect.Write write && !write.attributes().isEmpty()
+                ? WrittenAttributes.of(write.attributes())
+                        .fault()
+                        .map(why -> new EffectAnswer.Rejected("cannot write " + write.key() + ". " + why))
+                : Optional.empty();
     }
 
     private void refuseIfStarved(String key) {

@@ -32,10 +32,14 @@ public final class ReadBuffer implements AutoCloseable {
         return buffers.getLast().nioBuffer(0, bytes);
     }
 
+    /** It can then be used again. */
     @Override
     public void close() {
         buffers.forEach(ByteBuf::release);
         leases.forEach(Budget.Lease::close);
+        buffers.clear();
+        leases.clear();
+        takenBytes = 0;
         attempt.lodger().ifPresent(lodger -> lodger.holdsBuffer(0));
     }
 }

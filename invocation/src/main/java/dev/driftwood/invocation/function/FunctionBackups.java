@@ -55,7 +55,7 @@ public final class FunctionBackups {
                 record.getCode().getFunction(),
                 new StrippedModule(StrippedModule.read(module).wasm(), ByteString.fromHex(record.getSha256())),
                 _ -> FunctionSettings.of(Optional.of(record)),
-                Grants.ALL);
+                Deployer.OWNER);
     }
 
     /** For a function whose module the backup lacks. Its next deployment would otherwise get every grant. */

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.function;
 
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.invocation.wire.Environment;
 import java.time.Instant;
 import java.util.Optional;
 
@@ -19,6 +20,7 @@ public record FunctionVersion(
         String sha256,
         Limits limits,
         Grants grants,
+        Environment environment,
         Instant deployed,
         EngineChoice engine,
         Optional<String> compileError,

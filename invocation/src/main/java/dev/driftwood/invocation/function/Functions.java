@@ -52,10 +52,9 @@ public final class Functions {
      * Numbers a new version. The name keeps its meaning for now.
      *
      * @param change makes its settings from those that the name has
-     * @param allowed the most that it may be granted
      */
     public Deployment beginDeployment(
-            String name, StrippedModule module, UnaryOperator<FunctionSettings> change, Grants allowed)
+            String name, StrippedModule module, UnaryOperator<FunctionSettings> change, Deployer deployer)
             throws InvalidModuleException, GrantsExceededException {
         if (!NAME.matcher(name).matches()) {
             throw new InvalidModuleException("a function's name is 1 to 128 letters, digits, dots, dashes and"
@@ -64,7 +63,7 @@ public final class Functions {
         FunctionSettings settings = change.apply(FunctionSettings.of(catalog.latest(Deadline.after(CHANGE_PATIENCE))
                 .get(FUNCTIONS, name)
                 .map(Entry::value)));
-        GrantsExceededException.check(settings.grants(), allowed);
+        deployer.check(settings);
         Limits limits = settings.limits();
         if (limits.outputBytes() > MAX_RESULT_BYTES) {
             throw new InvalidModuleException(
@@ -75,12 +74,7 @@ public final class Functions {
         long version = services.registry().numberDeployment(name);
         FunctionRecord record = FunctionRecord.newBuilder()
                 .setVersion(version)
-                .setCode(settings.grants()
-                        .applyTo(Code.newBuilder()
-                                .setFunction(name)
-                                .setVersion(version)
-                                .setLimits(allowance(limits))
-                                .build()))
+                .setCode(settings.applyTo(Code.newBuilder().setFunction(name).setVersion(version)))
                 .setSha256(HexFormat.of().formatHex(module.sha256().toByteArray()))
                 .build();
         return new Deployment(services, record, change, module.wasm(), parts, deadline);
@@ -96,7 +90,7 @@ public final class Functions {
      *
      * @param version if it is empty, the one that served when the present one was deployed
      */
-    public Optional<FunctionVersion> rollBack(String name, OptionalLong version, Grants allowed)
+    public Optional<FunctionVersion> rollBack(String name, OptionalLong version, Deployer deployer)
             throws GrantsExceededException, Deployment.Overtaken {
         long number = services.registry().nextVersion();
         List<FunctionRecord> seen = versionsIn(catalog.lastKnown(), name);
@@ -107,7 +101,7 @@ public final class Functions {
         if (target.isEmpty()) {
             return Optional.empty();
         }
-        GrantsExceededException.check(Grants.of(target.get().getCode()), allowed);
+        deployer.check(FunctionSettings.of(target));
         services.registry().requireReadable(target.get().getCode().getHash());
         FunctionRecord next = FunctionHistory.afterRollingBack(target.get(), seen, number);
         boolean hasTakenOver = catalog.change(
@@ -220,6 +214,7 @@ public final class Functions {
                 record.getSha256(),
                 limitsOf(code),
                 Grants.of(code),
+                code.getEnvironment(),
                 record.getDeployedMillis() != 0
                         ? Instant.ofEpochMilli(record.getDeployedMillis())
                         : catalog.get(FUNCTIONS, code.getFunction())

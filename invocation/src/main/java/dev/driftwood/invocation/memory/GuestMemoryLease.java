@@ -116,8 +116,11 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
 
     /** Spilling takes only the continuation out of memory, and neither its effect nor its owner. */
     private long remainderAt(Effect effect) {
-        int written =
-                effect instanceof Effect.Mutation mutation ? mutation.bytes().size() : 0;
+        int written = switch (effect) {
+            case Effect.Mutation mutation -> mutation.bytes().size();
+            case Effect.Fetch fetch -> fetch.body().size();
+            default -> 0;
+        };
         return HEAP_WEIGHT * (written + ownersBytes.getAsLong());
     }
 

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.notice;
 import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.failure.FailureIndex;
 import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.IndexedFailure;
 import dev.driftwood.invocation.wire.Notice;
@@ -32,32 +33,45 @@ public final class NoticeMachine implements ReplicatedMachine {
     /** Paths are told apart, as one may hang while another works. But a path may hold an id, so a server has only so many lanes. */
     private static final int LANES_OF_A_SERVER = 16;
 
-    /** Does nothing unless the invocation names a receiver. It takes the table of the machine that has just ended it. */
+    /** Queues its record, if it names a receiver, and what its function left to be sent. It takes the table of the machine that has just ended it. */
     public static void queue(Table callers, Entry ended) {
         Request request = ended.getRequest();
         if (!request.getNotify().isEmpty()) {
-            Notice notice = Notice.newBuilder()
-                    .setPosition(FailureIndex.positionOf(request))
-                    .setLane(laneOf(request))
-                    .setInvocation(request.getId())
-                    .setAccount(request.getAccount())
-                    .setUrl(request.getNotify())
-                    .setDueMillis(NoticeClock.AT_ONCE)
-                    .build();
-            callers.of(ID).put(NoticeTable.recordKey(notice), ended.toByteString());
-            add(callers.of(ID), notice);
+            queue(callers.of(ID), request, 0, request.getNotify(), ended);
         }
+        Ending ending = ended.getEnding();
+        for (int i = 0; i < ending.getAfterCommitCount() && !ending.hasFault(); i++) {
+            Entry only = Entry.newBuilder()
+                    .setEnding(Ending.newBuilder().addAfterCommit(ending.getAfterCommit(i)))
+                    .build();
+            queue(callers.of(ID), request, i + 1, ending.getAfterCommit(i).getUrl(), only);
+        }
+    }
+
+    /** @param ordinal 0 for the invocation's record */
+    private static void queue(Table table, Request request, int ordinal, String url, Entry content) {
+        Notice notice = Notice.newBuilder()
+                .setPosition(FailureIndex.positionOf(request).toBuilder().setSeed(request.getSeed() + ordinal))
+                .setLane(laneOf(request.getAccount(), url))
+                .setInvocation(request.getId())
+                .setAccount(request.getAccount())
+                .setUrl(url)
+                .setIsOfItsFunction(ordinal > 0)
+                .setDueMillis(NoticeClock.AT_ONCE)
+                .build();
+        table.put(NoticeTable.recordKey(notice), content.toByteString());
+        add(table, notice);
     }
 
     static String serverOf(String url) {
         return String.join("/", Arrays.copyOf(url.split("[/?]", 4), 3));
     }
 
-    private static long laneOf(Request request) {
-        String[] parts = request.getNotify().replaceFirst("\\?.*", "").split("/", 4);
-        String server = serverOf(request.getNotify());
+    private static long laneOf(String account, String url) {
+        String[] parts = url.replaceFirst("\\?.*", "").split("/", 4);
+        String server = serverOf(url);
         long path = parts.length < 4 ? 0 : Math.floorMod(KeyHash.of(parts[3]).value(), LANES_OF_A_SERVER);
-        return KeyHash.of(request.getAccount() + " " + server + " " + path).value();
+        return KeyHash.of(account + " " + server + " " + path).value();
     }
 
     @Override

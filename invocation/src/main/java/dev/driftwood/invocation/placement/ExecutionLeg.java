@@ -35,6 +35,8 @@ public record ExecutionLeg(
         LIST,
         WRITE,
         DELETE,
+        SETTING,
+        FETCH,
         /** What the parent does once its tasks have ended. */
         FORK,
         /** What a task does before its first effect. */
@@ -50,6 +52,8 @@ public record ExecutionLeg(
                 case Effect.Read _, Effect.Refetch _ -> RenditionKey.isOne(effect.key()) ? READ_RENDITION : READ;
                 case Effect.Fork _ -> FORK;
                 case Effect.Look _ -> SHARED;
+                case Effect.Setting _ -> SETTING;
+                case Effect.Fetch _ -> FETCH;
                 case Effect.List _ -> LIST;
                 case Effect.Write _, Effect.Append _ -> WRITE;
                 case Effect.Delete _ -> DELETE;

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * A digest of the function's module and limits, its arguments and the source's version. Whatever changes one of them makes a
+ * A digest of the function's module, limits and settings, its arguments and the source's version. Whatever changes one of them makes a
  * new id, so nothing ever has to be invalidated.
  *
  * <p>A function cannot see its name or its version's number, so they are left out. Its grants show only in the answers to its
@@ -19,7 +19,7 @@ record RenditionId(String hex) {
         ByteString function = RequestDigests.of(
                 ByteString.EMPTY,
                 order.getCode().getHash(),
-                order.getCode().getLimits().toByteString());
+                order.getCode().getLimits().toByteString().concat(settingsOf(order)));
         return new RenditionId(hexOf(RequestDigests.of(
                 function, order.getArguments(), order.getCapture().toByteString())));
     }
@@ -32,6 +32,14 @@ record RenditionId(String hex) {
                     digest, "", dependency.toBuilder().clearPage().build().toByteString());
         }
         return digest.isEmpty() ? hex : hex + "-" + hexOf(digest);
+    }
+
+    private static ByteString settingsOf(RenditionOrder order) {
+        return order.getCode().getEnvironment().toBuilder()
+                .clearOrigins()
+                .clearSecrets()
+                .build()
+                .toByteString();
     }
 
     private static String hexOf(ByteString digest) {

@@ -18,6 +18,7 @@ import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.attempt.SharedRunListener;
+import dev.driftwood.invocation.function.FunctionSettings;
 import dev.driftwood.invocation.reuse.PrefixTable.Entry;
 import dev.driftwood.invocation.reuse.PrefixTable.Known;
 import dev.driftwood.invocation.reuse.PrefixTable.Running;
@@ -105,9 +106,14 @@ public final class PrefixSharing implements SharedRunListener {
         });
     }
 
+    /** A rendition has one owner, which computes it once, and must see its own version of the source. */
+    private boolean mayShare(Request request) {
+        return isOn && !request.hasCapture() && !FunctionSettings.mayFetch(request.getCode());
+    }
+
     /** Whether one more such invocation would most likely take over another's computing. */
     public boolean covers(Request request) {
-        if (!isOn || request.hasCapture()) {
+        if (!mayShare(request)) {
             return false;
         }
         var search = new Search(request);
@@ -121,8 +127,7 @@ public final class PrefixSharing implements SharedRunListener {
      * @param mayLead whether this node is its gateway, to which its prefix would be sent
      */
     public Step start(Attempt attempt, boolean mayLead, Runner runner) throws InterruptedException {
-        // A rendition has one owner, which computes it once, and must see its own version of the source.
-        if (!isOn || attempt.request().hasCapture()) {
+        if (!mayShare(attempt.request())) {
             return runner.afresh().get();
         }
         long lastLeader = table.lastLeader();

@@ -34,6 +34,7 @@ public final class PhaseTimes {
         WRITE,
         /** Waiting for the tasks of a fork, which have lines of their own. */
         TASKS,
+        FETCH,
         COMMIT,
         /** The attempt's own thread, from the end of a turn until it knows what comes next. */
         HANDLER;
@@ -43,6 +44,8 @@ public final class PhaseTimes {
                 case Effect.Read _, Effect.Refetch _ -> pulls ? PULL : DISK;
                 case Effect.Open _, Effect.Stat _, Effect.OpenRendition _, Effect.List _ -> LOOK_UP;
                 case Effect.Write _, Effect.Append _, Effect.Delete _ -> WRITE;
+                case Effect.Fetch _ -> FETCH;
+                case Effect.Setting _ -> HANDLER;
                 case Effect.Fork _ -> TASKS;
                 case Effect.Look _ -> HANDLER;
             };

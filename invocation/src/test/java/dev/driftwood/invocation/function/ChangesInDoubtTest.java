@@ -77,7 +77,7 @@ class ChangesInDoubtTest implements ModuleRegistry.Storage {
     }
 
     private void rollBack(Catalog node) throws Exception {
-        new Functions(servicesOn(node)).rollBack(NAME, OptionalLong.empty(), Grants.ALL);
+        new Functions(servicesOn(node)).rollBack(NAME, OptionalLong.empty(), Deployer.OWNER);
     }
 
     private Deployment.Services servicesOn(Catalog node) {

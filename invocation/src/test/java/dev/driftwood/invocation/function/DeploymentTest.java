@@ -20,7 +20,9 @@ class DeploymentTest {
         assertThat(Deployment.mayReplace(narrowed, record(3, NARROW), UnaryOperator.identity()))
                 .isTrue();
         assertThat(Deployment.mayReplace(
-                        narrowed, record(3, Grants.ALL), before -> new FunctionSettings(before.limits(), Grants.ALL)))
+                        narrowed,
+                        record(3, Grants.ALL),
+                        before -> new FunctionSettings(before.limits(), Grants.ALL, before.environment())))
                 .isTrue();
     }
 

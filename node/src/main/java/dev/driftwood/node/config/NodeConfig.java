@@ -7,7 +7,7 @@ import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
-import dev.driftwood.gateway.notice.NoticeHosts;
+import dev.driftwood.gateway.outside.AllowedHosts;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.EngineChoice;
@@ -24,6 +24,7 @@ import dev.driftwood.replication.witness.Witnesses;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,10 +200,23 @@ public record NodeConfig(
                         Setting.RENDITIONS_MAX_AGE,
                         text -> text.equals("0") ? Duration.ZERO : SettingParsers.duration(text)),
                 ImgproxyConfig.from(file),
-                new NoticeHosts(file.optional(Setting.NOTIFY_HOSTS, SettingParsers.listOf(NoticeHosts::parseEntry))
-                        .orElse(List.of())),
+                hosts(file, Setting.NOTIFY_HOSTS, AllowedHosts.PRIVATE),
+                hosts(
+                        file,
+                        Setting.FETCH_HOSTS,
+                        file.optional(Setting.FETCH_NETWORKS, SettingParsers.listOf(AllowedHosts::parseRange))
+                                .orElse(List.of())),
                 memory.bytesFor(MemoryShare.BODIES),
                 memory.bytesFor(MemoryShare.CONNECTIONS));
+    }
+
+    private static AllowedHosts hosts(ConfigFile file, Setting list, List<IpSubnetFilterRule> ranges)
+            throws BadConfiguration {
+        return new AllowedHosts(
+                list.key,
+                file.optional(list, SettingParsers.listOf(AllowedHosts::parseEntry))
+                        .orElse(List.of()),
+                ranges);
     }
 
     private static Optional<Credentials.Previous> previousSecret(ConfigFile file) throws BadConfiguration {

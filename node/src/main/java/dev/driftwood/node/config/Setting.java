@@ -99,6 +99,10 @@ enum Setting {
      * make nodes send requests into their own network. List the hosts of your applications (journal 1943).
      */
     NOTIFY_HOSTS("notify.hosts"),
+    /** Lets functions be granted these hosts. It is empty so that no function has a network until an operator says so. See journal 4132. */
+    FETCH_HOSTS("fetch.hosts"),
+    /** Set it if those names lead to private addresses. It is empty since a name's owner could otherwise choose any. See journal 4132. */
+    FETCH_NETWORKS("fetch.networks"),
     TOKEN("auth.token", Kind.SECRET),
     ACCESS_KEY("auth.access_key"),
     SECRET_KEY("auth.secret_key", Kind.SECRET),

@@ -1,4 +1,4 @@
-package dev.driftwood.gateway.notice;
+package dev.driftwood.gateway.outside;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,17 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.invocation.notice.NoticeSender;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Notice;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,10 +64,8 @@ class WebhookSenderTest {
     private static void postTo(String reply) throws IOException, InterruptedException {
         try (var threads = Executors.newVirtualThreadPerTaskExecutor();
                 var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
-                var sender = new WebhookSender(
-                        new NoticeHosts(List.of()),
-                        new Credentials("token", "owner", "secret"),
-                        InstantSource.fixed(Instant.EPOCH))) {
+                var http = new OutboundHttp(
+                        new AllowedHosts("notify.hosts", List.of("127.0.0.1"), List.of()), _ -> false)) {
             var _ = threads.submit(() -> {
                 try (Socket socket = server.accept()) {
                     var _ = socket.getInputStream().read();
@@ -75,9 +73,17 @@ class WebhookSenderTest {
                     return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
                 }
             });
-            sender.post(HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getLocalPort()))
-                    .POST(BodyPublishers.noBody())
-                    .build());
+            var fetches = new FetchSender(http, _ -> Optional.empty());
+            new WebhookSender(
+                            http,
+                            fetches,
+                            new Credentials("token", "owner", "secret"),
+                            InstantSource.fixed(Instant.EPOCH))
+                    .post(
+                            Notice.newBuilder()
+                                    .setUrl("http://127.0.0.1:" + server.getLocalPort())
+                                    .build(),
+                            Entry.getDefaultInstance());
         }
     }
 }

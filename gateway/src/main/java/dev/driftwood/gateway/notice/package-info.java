@@ -1,2 +1,0 @@
-/** Signs notices and posts them, only to the hosts that the owner has listed. */
-package dev.driftwood.gateway.notice;

@@ -1,0 +1,165 @@
+package dev.driftwood.gateway.outside;
+
+import dev.driftwood.invocation.outside.HttpUrl;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.TimeValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the hosts of one list, on the calling thread. It follows no redirect, repeats nothing and keeps no cookie.
+ *
+ * <p>An address is checked where it is looked up, and the connection is made to that very address. So a name cannot change in between.
+ */
+public final class OutboundHttp implements AutoCloseable {
+    /** Nodes refuse a header of this kind, so the cluster cannot be reached through a load balancer either. */
+    private static final String INVOCATION_HEADER = "Driftwood-Invocation";
+
+    /** A further request waits for a connection, within its own time. */
+    private static final int MAX_CONNECTIONS = 2048;
+
+    private static final int MAX_CONNECTIONS_TO_A_HOST = 1024;
+    private static final int MAX_REPLY_HEADERS = 100;
+    private static final int MAX_LINE_BYTES = 8 << 10;
+
+    /** Its message says what happened, and quotes nothing that the other side sent. */
+    static final class Unanswered extends IOException {
+        final boolean isTimeout;
+
+        Unanswered(String message, boolean isTimeout) {
+            super(message);
+            this.isTimeout = isTimeout;
+        }
+    }
+
+    private static final class ForbiddenAddress extends UnknownHostException {}
+
+    interface Reader<T> {
+        /** What it leaves unread is dropped with the connection. */
+        T read(ClassicHttpResponse reply) throws IOException;
+    }
+
+    private final AllowedHosts hosts;
+    private final Predicate<InetSocketAddress> isOwnPort;
+
+    /** It has a thread, and loads the trusted certificates, so a node that calls nobody does not make it. */
+    private @Nullable CloseableHttpClient http;
+
+    public OutboundHttp(AllowedHosts hosts, Predicate<InetSocketAddress> isOwnPort) {
+        this.hosts = hosts;
+        this.isOwnPort = isOwnPort;
+    }
+
+    AllowedHosts hosts() {
+        return hosts;
+    }
+
+    HttpUriRequestBase request(String method, String text, String invocation) throws Unanswered {
+        HttpUrl url = HttpUrl.parse(text).orElseThrow();
+        if (!hosts.lists(url)) {
+            throw new Unanswered(hosts.whyNot(url), false);
+        }
+        var request = new HttpUriRequestBase(method, url.uri());
+        request.setHeader(INVOCATION_HEADER, invocation);
+        return request;
+    }
+
+    /** The patience covers all of it, from the wait for a connection to the reader's end. */
+    <T> T exchange(HttpUriRequestBase request, Duration patience, Reader<T> reader) throws Unanswered {
+        CompletableFuture<?> ended = abortAfter(patience, request);
+        try {
+            return reader.read(client().executeOpen(null, request, null));
+        } catch (ForbiddenAddress _) {
+            throw new Unanswered("Its address is one that " + hosts.setting() + " cannot or does not allow.", false);
+        } catch (IOException | CancellationException e) {
+            throw ended.isCompletedExceptionally()
+                    ? new Unanswered("It did not answer within " + Math.max(0, patience.toMillis()) + " ms.", true)
+                    : new Unanswered(
+                            "It could not be reached, or broke off ("
+                                    + e.getClass().getSimpleName() + ").",
+                            false);
+        } finally {
+            ended.complete(null);
+        }
+    }
+
+    /** Completing the result aborts the request at once. That does nothing to one whose reply has been read. */
+    static CompletableFuture<?> abortAfter(Duration time, HttpUriRequestBase request) {
+        var ended = new CompletableFuture<>().orTimeout(time.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = ended.whenComplete((_, _) -> request.cancel());
+        return ended;
+    }
+
+    private synchronized CloseableHttpClient client() {
+        if (http == null) {
+            var connections = PoolingHttpClientConnectionManagerBuilder.create()
+                    .setDnsResolver(new CheckingResolver())
+                    .setMaxConnTotal(MAX_CONNECTIONS)
+                    .setMaxConnPerRoute(MAX_CONNECTIONS_TO_A_HOST)
+                    .setDefaultConnectionConfig(ConnectionConfig.custom()
+                            .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
+                            .build())
+                    .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
+                            .http1Config(Http1Config.custom()
+                                    .setMaxHeaderCount(MAX_REPLY_HEADERS)
+                                    .setMaxEmptyLineCount(1)
+                                    .setMaxLineLength(MAX_LINE_BYTES)
+                                    .build())
+                            .build());
+            http = HttpClients.custom()
+                    .setConnectionManager(connections.build())
+                    .setDefaultRequestConfig(RequestConfig.custom()
+                            .setAuthenticationEnabled(false)
+                            .setProtocolUpgradeEnabled(false)
+                            .build())
+                    .setUserAgent("Driftwood")
+                    .evictIdleConnections(TimeValue.ofSeconds(30))
+                    .disableRedirectHandling()
+                    .disableAutomaticRetries()
+                    .disableCookieManagement()
+                    .disableContentCompression()
+                    .build();
+        }
+        return http;
+    }
+
+    private final class CheckingResolver extends SystemDefaultDnsResolver {
+        @Override
+        public List<InetSocketAddress> resolve(String host, int port) throws UnknownHostException {
+            List<InetSocketAddress> found = Stream.of(InetAddress.getAllByName(host))
+                    .map(address -> new InetSocketAddress(address, port))
+                    .toList();
+            if (found.stream().anyMatch(address -> !hosts.mayResolve(host, address) || isOwnPort.test(address))) {
+                throw new ForbiddenAddress();
+            }
+            return found;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (http != null) {
+            http.close(CloseMode.IMMEDIATE);
+        }
+    }
+}

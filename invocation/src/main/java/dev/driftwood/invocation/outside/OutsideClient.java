@@ -1,0 +1,29 @@
+package dev.driftwood.invocation.outside;
+
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.invocation.wire.OutsideRequest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/** Fills in a request's secrets and sends it, on the calling thread. */
+public interface OutsideClient {
+    interface Writer {
+        void writeTo(OutputStream connection) throws IOException;
+    }
+
+    /** A body that is never held whole. */
+    record StreamedBody(long length, Writer writer) {}
+
+    /** Why this node would not send the request, if it would not. */
+    Optional<String> objectionTo(OutsideRequest request);
+
+    /**
+     * Returns a reply in which no secret of the request appears, or says why there is none.
+     *
+     * @param pays for each further part of the reply, in bytes. What it or the body throws is thrown here
+     */
+    EffectAnswer send(OutsideRequest request, Optional<StreamedBody> body, Duration patience, IntConsumer pays);
+}
