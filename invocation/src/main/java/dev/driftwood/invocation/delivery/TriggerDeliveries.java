@@ -58,6 +58,7 @@ public final class TriggerDeliveries implements LedgerFeature {
 
     @Override
     public void ended(Entry unfinished, Entry ended) {
+        NoticeMachine.queueRequests(homes, ended);
         if (end(unfinished, ended)) {
             NoticeMachine.queue(homes, ended);
         }

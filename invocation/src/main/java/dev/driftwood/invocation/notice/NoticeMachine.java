@@ -33,12 +33,17 @@ public final class NoticeMachine implements ReplicatedMachine {
     /** Paths are told apart, as one may hang while another works. But a path may hold an id, so a server has only so many lanes. */
     private static final int LANES_OF_A_SERVER = 16;
 
-    /** Queues its record, if it names a receiver, and what its function left to be sent. It takes the table of the machine that has just ended it. */
+    /** Does nothing unless the invocation names a receiver. It takes the table of the machine that has just ended it. */
     public static void queue(Table callers, Entry ended) {
         Request request = ended.getRequest();
         if (!request.getNotify().isEmpty()) {
             queue(callers.of(ID), request, 0, request.getNotify(), ended);
         }
+    }
+
+    /** Likewise for what its function left to be sent after a success. */
+    public static void queueRequests(Table callers, Entry ended) {
+        Request request = ended.getRequest();
         Ending ending = ended.getEnding();
         for (int i = 0; i < ending.getAfterCommitCount() && !ending.hasFault(); i++) {
             Entry only = Entry.newBuilder()
