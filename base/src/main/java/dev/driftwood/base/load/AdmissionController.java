@@ -39,6 +39,12 @@ public final class AdmissionController {
     /** A burst becomes a flood by degrees, as the share of refusals rises to this, or as the queue at the cores lasts. */
     private static final double REFUSED_IN_A_FLOOD = 0.25;
 
+    /** The refusals after one stall are a small share of this time's calls. If they halved the horizon, they would bring many more. */
+    private static final Duration MEMORY_OF_A_FLOOD = Duration.ofSeconds(3);
+
+    /** In seconds. A longer wait for a core shrinks the bound of the flows that send most, long before the pace has followed. */
+    private static final double WAIT_IN_A_FLOOD = 0.13;
+
     /** A long call takes one core, however long it is. With this share of the horizon each, there are enough to keep the cores busy. */
     private static final double MOST_OF_THE_HORIZON = 0.7;
 
@@ -100,11 +106,13 @@ public final class AdmissionController {
     private final UnfinishedWork unfinished = new UnfinishedWork();
     private final RecentShare slow;
     private final RecentShare refused;
+    private final RecentShare refusedForAWhile;
     private final RecentShare refusedOfLongCalls;
     private final DecayingCount onTheirWay;
     private final DecayingCount offered;
     private final RecentShare queuedAtCores;
     private long reviewedAt;
+    private double greatestDemand;
     private Duration lag = Duration.ZERO;
     private boolean isLagging;
     private boolean areCallsSlow;
@@ -123,6 +131,7 @@ public final class AdmissionController {
         pace = new NodePace(cores, reviewedAt);
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
         refused = new RecentShare(RecentShare.MEMORY, CALLS_THAT_PROVE_LITTLE, reviewedAt);
+        refusedForAWhile = new RecentShare(MEMORY_OF_A_FLOOD, CALLS_THAT_PROVE_LITTLE, reviewedAt);
         refusedOfLongCalls = new RecentShare(NodePace.MEMORY_OF_LONG_CALLS, CALLS_THAT_PROVE_LITTLE, reviewedAt);
     }
 
@@ -137,7 +146,7 @@ public final class AdmissionController {
         noteSent(account, secondsOf(cpu), now);
         boolean fits = fits(account, secondsOf(cpu), 0, now);
         if (flow.isOfCallers()) {
-            refusalsOf(secondsOf(cpu)).add(!fits, 1, now);
+            noteVerdict(!fits, secondsOf(cpu), now);
         }
         if (fits) {
             add(account, cpu, request, FORGOTTEN_AFTER, now);
@@ -157,7 +166,7 @@ public final class AdmissionController {
             onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
         } else {
             noteSent(account, secondsOf(cpu), now);
-            refusalsOf(secondsOf(cpu)).add(flow.isOfCallers(), 1, now);
+            noteVerdict(flow.isOfCallers(), secondsOf(cpu), now);
         }
         return fits;
     }
@@ -224,7 +233,7 @@ public final class AdmissionController {
 
     /** For a node that has no load to return to. */
     public synchronized void endSlowStart() {
-        pace.regainTrust(Double.POSITIVE_INFINITY);
+        pace.regainTrust(Double.POSITIVE_INFINITY, nanoTime.getAsLong());
     }
 
     public Duration schedulingDelay() {
@@ -289,6 +298,10 @@ public final class AdmissionController {
             return counted < bound || ownWork == 0;
         }
         double weight = Math.min(work, most);
+        if (own.flow.isOfCallers() && FAR_MORE * demand >= greatestDemand) {
+            double harmlessWait = work + HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - WAIT_IN_A_FLOOD);
+            bound *= Math.min(1, harmlessWait / secondsOf(waitForCore));
+        }
         // A small share is left for the flow that sends most, unless that is a hot object, of which there may be
         // hundreds.
         return counted < bound + DEVIATIONS * (1 - 0.75 * flood) * Math.sqrt(bound * weight)
@@ -300,11 +313,16 @@ public final class AdmissionController {
     private double floodOfFrequentCalls(long now) {
         double lasting =
                 (queuedAtCores.at(now) - SLOW_SHARE_OF_A_BURST) / (SLOW_SHARE_OF_A_QUEUE - SLOW_SHARE_OF_A_BURST);
-        return Math.max(refused.at(now) / REFUSED_IN_A_FLOOD, lasting);
+        return Math.max(Math.min(refused.at(now), refusedForAWhile.at(now)) / REFUSED_IN_A_FLOOD, lasting);
     }
 
-    private RecentShare refusalsOf(double work) {
-        return NodePace.isLong(work) ? refusedOfLongCalls : refused;
+    private void noteVerdict(boolean isRefused, double work, long now) {
+        if (NodePace.isLong(work)) {
+            refusedOfLongCalls.add(isRefused, 1, now);
+        } else {
+            refused.add(isRefused, 1, now);
+            refusedForAWhile.add(isRefused, 1, now);
+        }
     }
 
     private static boolean standsInTheWay(FlowAccount other, double ofDemand) {
@@ -342,6 +360,7 @@ public final class AdmissionController {
                 Math.min(1, Math.max(floodOfFrequentCalls(now), refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD));
         areCoresBehind = secondsOf(waitForCore) > horizonAt(flood);
         unfinished.age(horizonAt(flood), now);
+        greatestDemand = unfinished.greatestDemandOfCallers();
         double all = 0;
         double queued = 0;
         for (FlowAccount account : unfinished.flows()) {
@@ -354,7 +373,7 @@ public final class AdmissionController {
         if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && flood > OVERDUE_SHARE_WHEN_BEHIND && !isLoadLight(now)) {
             pace.loseTrust(flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
         } else if (!isLagging) {
-            pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood));
+            pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood), now);
         }
         reviewedAt = now;
         return now;

@@ -34,9 +34,12 @@ final class NodePace {
     }
 
     double at(long now) {
-        double measured = ended.at(now) / (double) MEMORY.toSeconds()
+        return Math.max(measured(now), Math.max(trusted, LEAST));
+    }
+
+    private double measured(long now) {
+        return ended.at(now) / (double) MEMORY.toSeconds()
                 + endedOfLongCalls.at(now) / (double) MEMORY_OF_LONG_CALLS.toSeconds();
-        return Math.max(measured, Math.max(trusted, LEAST));
     }
 
     static boolean isLong(double work) {
@@ -51,7 +54,9 @@ final class NodePace {
         trusted *= Math.exp(-forSeconds / SECONDS_TO_LOSE_TRUST);
     }
 
-    void regainTrust(double forSeconds) {
-        trusted = Math.min(cores, trusted + cores * forSeconds / SECONDS_TO_REGAIN_TRUST);
+    /** A pace that has been seen is trusted for a while too, since a stall ends nothing and says nothing of the cores. */
+    void regainTrust(double forSeconds, long now) {
+        double step = cores * forSeconds / SECONDS_TO_REGAIN_TRUST;
+        trusted = Math.max(measured(now), Math.clamp(cores, trusted - step, trusted + step));
     }
 }

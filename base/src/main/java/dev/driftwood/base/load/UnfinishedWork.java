@@ -48,6 +48,14 @@ final class UnfinishedWork {
         return accounts.computeIfAbsent(flow, _ -> new FlowAccount(flow, now));
     }
 
+    double greatestDemandOfCallers() {
+        return accounts.values().stream()
+                .filter(account -> account.flow.isOfCallers())
+                .mapToDouble(account -> account.demand)
+                .max()
+                .orElse(0);
+    }
+
     int count() {
         return requests.size();
     }

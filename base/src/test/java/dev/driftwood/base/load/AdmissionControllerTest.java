@@ -102,6 +102,24 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aStallJustOverTheHorizonCostsFewRefusals() {
+        int sent = 0;
+        int ended = 0;
+        int refused = 0;
+        for (int millis = 0; millis < 15_000; millis++) {
+            now += Duration.ofMillis(1).toNanos();
+            lag = Duration.ofMillis(millis >= 10_000 && millis < 11_500 ? 50 : 0);
+            refused += controller.admit(FLOOD, CPU, sent++) ? 0 : 1;
+            boolean isStalled = millis >= 10_000 && millis < 10_750;
+            for (int turn = 0; turn < 2 && !isStalled && ended < sent - 50; turn++) {
+                controller.release(ended++, true);
+            }
+        }
+
+        assertThat(refused).isLessThan(100);
+    }
+
+    @Test
     void aHotObjectWhoseCallsAreOverdueGetsNoMoreThoughThisNodeIsIdle() {
         var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
         admitted(viral, 100);

@@ -71,7 +71,6 @@ class AdmissionSimulationTest {
 
     @ParameterizedTest
     @CsvSource({"12, 2", "12, 10", "12, 50", "3, 10", "100, 10"})
-    @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest mean wait")
     void andSoTheyDoInALargerFlood(int nodes, double timesCapacity) {
         assertThatAFloodQueuesBriefly(nodes, timesCapacity);
     }
@@ -122,7 +121,6 @@ class AdmissionSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest mean wait")
     void theQueueOfASurgeThatSpreadsSettles() {
         assertThatASurgeQueuesBriefly(NODES, false, 0.35);
     }
@@ -234,7 +232,6 @@ class AdmissionSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest wait")
     void noCallQueuesForOverThreeSecondsWhenAllNodesSlowDownTenfold() {
         cluster = new QueueingModel(NODES, 2, 5);
         cluster.changeSpeed(NODES, 0.1, 2);
