@@ -25,8 +25,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -101,7 +105,7 @@ public record ParkedScenario(BenchmarkCluster rig, int calls) {
                 "parked", "accepted, and failed", (double) run.all().failed(), 0));
         report.add(Finding.atMost(
                 "parked",
-                "neither refused nor ended within 30 s",
+                "neither refused nor ended within 30 s, by the last reply " + unsettledByReply(run),
                 (double) run.all().unsettled(),
                 0));
         report.add(Finding.atMost(
@@ -124,6 +128,16 @@ public record ParkedScenario(BenchmarkCluster rig, int calls) {
                 false,
                 List.of(new Plot.Series("parked", parked))));
         return report.add(rig).build();
+    }
+
+    /** A call whose look-up was refused keeps the 202 of its send. One that was found to be pending has 200. */
+    private static Map<String, Long> unsettledByReply(LoadRun run) {
+        return run.sends().stream()
+                .filter(send -> !Set.of("succeeded", "refused", "failed").contains(send.state()))
+                .map(send -> Optional.ofNullable(send.reply())
+                        .map(reply -> (reply.status() + " " + reply.state() + " " + reply.errorCode()).strip())
+                        .orElse("none"))
+                .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()));
     }
 
     private Map<String, Long> refusalsByCause() {
