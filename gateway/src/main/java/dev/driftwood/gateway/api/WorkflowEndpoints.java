@@ -8,7 +8,7 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.notice.NoticeHosts;
+import dev.driftwood.gateway.outside.AllowedHosts;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.CallForwarder;
 import dev.driftwood.invocation.InvocationIdGenerator;
@@ -36,7 +36,7 @@ public record WorkflowEndpoints(
         WorkflowService service,
         InvocationIdGenerator newIds,
         CallForwarder forwarder,
-        NoticeHosts receivers,
+        AllowedHosts receivers,
         ShardSurveys surveys) {
     private static final Pattern PREFERS_FOREGROUND = Pattern.compile("(?i)(^|,) *foreground *($|[,;])");
     private static final Duration WAIT_FOR_CANCEL = Duration.ofSeconds(5);

@@ -23,6 +23,7 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Origin;
+import dev.driftwood.invocation.wire.OutsideProgress;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
@@ -70,6 +71,7 @@ public final class Attempt implements CommittingAttempt {
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private List<Change> ownChanges = List.of();
     private Ending ownEnding = Ending.getDefaultInstance();
+    private OutsideProgress outside = OutsideProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
     private boolean isRetry;
@@ -137,6 +139,7 @@ public final class Attempt implements CommittingAttempt {
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.earlierOutputs = luggage.getEarlierOutputs();
         attempt.capture = luggage.getCapture();
+        attempt.outside = luggage.getOutside();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
         return luggage.hasNumber() ? attempt.within(Duration.ofNanos(1000 * luggage.getTimeLeftMicros())) : attempt;
@@ -169,6 +172,9 @@ public final class Attempt implements CommittingAttempt {
         if (!capture.equals(CaptureProgress.getDefaultInstance())) {
             luggage.setCapture(capture);
         }
+        if (outside.getRequests() > 0) {
+            luggage.setOutside(outside);
+        }
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
     }
 
@@ -194,6 +200,7 @@ public final class Attempt implements CommittingAttempt {
         ownChanges = List.of();
         ownEnding = Ending.getDefaultInstance();
         capture = CaptureProgress.getDefaultInstance();
+        outside = OutsideProgress.getDefaultInstance();
         reused = false;
     }
 
@@ -437,7 +444,7 @@ public final class Attempt implements CommittingAttempt {
 
     /** About what its request takes, which its function pays for unless that is spilled. */
     public long heapBytes() {
-        return (long) request.getSerializedSize() + capture.getSerializedSize();
+        return (long) request.getSerializedSize() + capture.getSerializedSize() + outside.getSerializedSize();
     }
 
     /** Call it after each effect. It may wait for memory. */
@@ -477,6 +484,15 @@ public final class Attempt implements CommittingAttempt {
 
     public void captured(CaptureProgress progress) {
         capture = progress;
+    }
+
+    /** What its run has asked of other services. */
+    public OutsideProgress outside() {
+        return outside;
+    }
+
+    public void askedOutside(OutsideProgress progress) {
+        outside = progress;
     }
 
     public void dependOn(CaptureProgress more) {
@@ -523,7 +539,8 @@ public final class Attempt implements CommittingAttempt {
                 .setReused(reused);
         switch (outcome) {
             case Outcome.Returned _ -> throw new IllegalStateException("only a task returns");
-            case Outcome.Succeeded(var stdout, var _) -> ending.setResult(stdout);
+            case Outcome.Succeeded(var stdout, var _) ->
+                ending.setResult(stdout).addAllAfterCommit(outside.getAfterCommitList());
             case Outcome.Failed(var code, var message, var _) ->
                 ending.setFault(Fault.newBuilder()
                         .setCode(head(code, MAX_MESSAGE_CHARS))

@@ -62,6 +62,7 @@ public class TriggerDeliveries implements LedgerFeature {
 
     @Override
     public void ended(Entry unfinished, Entry ended) {
+        NoticeMachine.queueRequests(homes, ended);
         if (end(unfinished, ended)) {
             NoticeMachine.queue(homes, ended);
         }

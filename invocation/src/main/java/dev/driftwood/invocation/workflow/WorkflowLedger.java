@@ -258,9 +258,10 @@ final class WorkflowLedger {
     /** Settles its event and queues its notice, as if the whole workflow were one invocation. */
     private void announce(WorkflowMember.Builder root) {
         Request request = workflow.getRequest();
-        // A workflow that is retried ends again, and each end has a notice of its own.
+        // A workflow that is retried ends again, and each end has a notice of its own. Higher seeds are its first
+        // step's requests.
         Entry.Builder whole = Entry.newBuilder()
-                .setRequest(request.toBuilder().setSeed(request.getSeed() + root.getTurn()))
+                .setRequest(request.toBuilder().setSeed(request.getSeed() - root.getTurn()))
                 .setAttempts(1)
                 .setEnding(root.getEnding());
         if (whole.getEnding().hasFault()) {

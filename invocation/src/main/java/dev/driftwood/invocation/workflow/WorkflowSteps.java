@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.workflow;
 
 import dev.driftwood.invocation.delivery.TriggerDeliveries;
+import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.ApplyContext;
@@ -33,7 +34,11 @@ public final class WorkflowSteps extends TriggerDeliveries {
     @Override
     public void ended(Entry unfinished, Entry ended) {
         if (unfinished.getRequest().hasStep()) {
-            ledgerOf(unfinished.getRequest()).end(unfinished, ended.getEnding());
+            NoticeMachine.queueRequests(shard, ended);
+            ledgerOf(unfinished.getRequest())
+                    .end(
+                            unfinished,
+                            ended.getEnding().toBuilder().clearAfterCommit().build());
         } else {
             super.ended(unfinished, ended);
         }
