@@ -88,7 +88,7 @@ public record WorkflowEndpoints(
                                     .find(),
                             true,
                             receiver.isPresent()
-                                    ? receivers.check(receiver.get()).toString()
+                                    ? receivers.check(receiver.get()).uri().toString()
                                     : "",
                             key == null));
             return reply(202, call, startOrJoin(request))

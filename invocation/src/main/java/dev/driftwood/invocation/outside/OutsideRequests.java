@@ -7,6 +7,7 @@ import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.Environment;
 import dev.driftwood.invocation.wire.OutsideRequest;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.workflow.Steps;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -74,10 +75,15 @@ final class OutsideRequests {
                         .setText(part.text())
                         .setSecret(part.secret()));
         if (fetch.headers().stream().noneMatch(part -> part.name().equalsIgnoreCase(KEY_HEADER))) {
-            ByteString key = RequestDigests.of(
-                    ByteString.EMPTY,
-                    invocation.getId(),
-                    ByteString.copyFromUtf8(invocation.getSeed() + " " + ordinal));
+            ByteString key = invocation.hasStep()
+                    ? RequestDigests.of(
+                            ByteString.EMPTY,
+                            invocation.getStep().getWorkflow(),
+                            ByteString.copyFromUtf8(Steps.workOf(invocation) + " " + ordinal))
+                    : RequestDigests.of(
+                            ByteString.EMPTY,
+                            invocation.getId(),
+                            ByteString.copyFromUtf8(invocation.getSeed() + " " + ordinal));
             request.addHeadersBuilder()
                     .setName(KEY_HEADER)
                     .setText(HexFormat.of().formatHex(key.toByteArray()));

@@ -27,6 +27,11 @@ public final class Steps {
                 step.getWorkflow(), isStart(step) ? InvocationIds.START : memberOf(step) + "." + step.getTurn());
     }
 
+    /** Within its workflow's id, this names what a step is to do. A step that repeats a failed one has the same. */
+    public static String workOf(Request step) {
+        return memberOf(of(step)) + "." + step.getStep().getCheckpoints();
+    }
+
     /** The step that the request is, with its instance. */
     static WorkflowStep of(Request request) {
         WorkflowStep step = request.getStep();

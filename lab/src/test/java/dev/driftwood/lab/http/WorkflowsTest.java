@@ -42,7 +42,9 @@ class WorkflowsTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final Queue<JsonNode> NOTICES = new ConcurrentLinkedQueue<>();
+    private static final Queue<Post> POSTS = new ConcurrentLinkedQueue<>();
+
+    private record Post(String path, String key, String body) {}
 
     private static final String SCRIPT = """
             const { kind, log, name, depth, count } = driftwood.args;
@@ -84,6 +86,13 @@ class WorkflowsTest {
               },
               trespass() {
                 console.log(codeOf(() => driftwood.call("append", { key: "other/log", line: "x" })), codeOf(() => driftwood.call("sample")));
+              },
+              caller() {
+                driftwood.fetch(`${name}/after`, { method: "POST", body: "first", afterCommit: true });
+                driftwood.checkpoint();
+                driftwood.fetch(`${name}/during`);
+                if (!driftwood.stat(log)) driftwood.fail("not_yet");
+                driftwood.fetch(`${name}/after`, { method: "POST", body: "last", afterCommit: true });
               },
               deep: () => driftwood.call("", { kind }),
               old: () => (note("kept"), driftwood.sleep(31 * 86400e3)),
@@ -128,7 +137,10 @@ class WorkflowsTest {
     static void start() throws IOException {
         receiver = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
-                NOTICES.add(Json.parse(new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+                POSTS.add(new Post(
+                        exchange.getRequestURI().getPath(),
+                        String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
+                        new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
                 exchange.sendResponseHeaders(204, -1);
             }
         });
@@ -136,6 +148,9 @@ class WorkflowsTest {
         cluster = LAB.create(ClusterSpec.of(3, 0)
                         .withSetting(
                                 "notify.hosts",
+                                "127.0.0.1:" + receiver.getAddress().getPort())
+                        .withSetting(
+                                "fetch.hosts",
                                 "127.0.0.1:" + receiver.getAddress().getPort()))
                 .precompileScriptRuntime()
                 .start()
@@ -221,6 +236,34 @@ class WorkflowsTest {
         assertThat(lines("box/needy")).containsExactly("begun", "read", "read");
     }
 
+    @Test
+    void eachStepSendsItsRequestsAndARepeatedOneKeepsItsKeysAndEachEndHasANotice() {
+        deploy("caller?fetch=" + NodeClient.escape(url("")), script);
+        String arguments = Json.compact(Map.of("kind", "caller", "log", "box/caller", "name", url("")));
+        var _ = send(
+                owner,
+                "POST",
+                "/v1/functions/caller/workflows",
+                arguments,
+                "Idempotency-Key",
+                "caller",
+                "Driftwood-Notify",
+                url("/end"));
+        assertThat(awaitEnd(owner, "caller").at("/error/code").asText()).isEqualTo("not_yet");
+        Retrying.untilOk(PATIENCE, () -> owner.put("box/caller", "x"));
+        var _ = send(owner, "POST", "/v1/workflows/caller/retry", "");
+
+        await().atMost(PATIENCE).untilAsserted(() -> {
+            assertThat(postsTo("/after").map(Post::body)).containsOnly("first", "last");
+            assertThat(notices("/end").stream()
+                            .map(notice -> notice.path("state").asText()))
+                    .containsOnly("failed", "succeeded");
+        });
+        assertThat(postsTo("/after").map(Post::key).distinct()).hasSize(2);
+        assertThat(postsTo("/during")).hasSizeGreaterThan(1);
+        assertThat(postsTo("/during").map(Post::key).distinct()).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"deep,8 deep", "old,30 days", "wide,1000 children", "loud,262144 bytes", "heavy,33554432"})
     void pastALimitItFailsAndKeepsWhatItHadCommitted(String kind, String limit) {
@@ -264,7 +307,7 @@ class WorkflowsTest {
                 "workflow",
                 true,
                 "notify",
-                "http://127.0.0.1:" + receiver.getAddress().getPort(),
+                url("/job"),
                 "arguments",
                 Map.of("kind", "gate", "log", "box/job", "name", "{key}")));
         send(owner, "PUT", "/v1/jobs/gates", job).orThrow();
@@ -272,7 +315,7 @@ class WorkflowsTest {
 
         assertThat(send(owner, "GET", "/v1/jobs/gates", "").json().path("state").asText())
                 .isEqualTo("running");
-        assertThat(NOTICES).isEmpty();
+        assertThat(notices("/job")).isEmpty();
 
         Retrying.untilOk(PATIENCE, () -> owner.put("box/job.open", "x"));
         await().atMost(PATIENCE)
@@ -282,12 +325,12 @@ class WorkflowsTest {
                                 .asInt()
                         == 2);
         await().atMost(PATIENCE)
-                .until(() -> NOTICES.stream()
+                .until(() -> notices("/job").stream()
                                 .map(notice -> notice.path("id"))
                                 .distinct()
                                 .count()
                         == 2);
-        assertThat(NOTICES)
+        assertThat(notices("/job"))
                 .allMatch(notice -> awaitEnd(owner, notice.path("id").asText())
                         .path("state")
                         .equals(notice.path("state")));
@@ -318,6 +361,18 @@ class WorkflowsTest {
             assertThat(awaitEnd(owner, id).path("state").asText()).isEqualTo("succeeded");
             assertThat(lines("box/" + id)).containsExactlyInAnyOrderElementsOf(linesOfAPipeline(8));
         }
+    }
+
+    private static String url(String path) {
+        return "http://127.0.0.1:" + receiver.getAddress().getPort() + path;
+    }
+
+    private static Stream<Post> postsTo(String path) {
+        return POSTS.stream().filter(post -> post.path().equals(path));
+    }
+
+    private static List<JsonNode> notices(String path) {
+        return postsTo(path).map(post -> Json.parse(post.body())).toList();
     }
 
     private static List<String> linesOfAPipeline(int leaves) {
