@@ -45,7 +45,9 @@ public final class WorkflowCommand {
         String state = record.path("state").asText();
         if (!workflow.hasEnded() && record.path("cancelling").asBoolean()) {
             state = "cancelling";
-        } else if (!workflow.hasEnded() && record.hasNonNull("wakes") && Instant.parse(record.path("wakes").asText()).isAfter(Instant.now())) {
+        } else if (!workflow.hasEnded()
+                && record.hasNonNull("wakes")
+                && Instant.parse(record.path("wakes").asText()).isAfter(Instant.now())) {
             state = "sleeps until " + record.path("wakes").asText();
         }
         String children = workflow.children() == 0
@@ -227,7 +229,8 @@ public final class WorkflowCommand {
                         record.at("/error/code").asText(""));
             }
             ObjectNode listing = JsonNodeFactory.instance.objectNode();
-            listing.putArray("workflows").addAll(found.stream().map(Workflow::json).toList());
+            listing.putArray("workflows")
+                    .addAll(found.stream().map(Workflow::json).toList());
             output.print(listing.put("next", next.orElse(null)).put("unreachable_shards", unreachable), () -> {
                 table.print();
                 PagedListing.warnIfIncomplete(listing);
