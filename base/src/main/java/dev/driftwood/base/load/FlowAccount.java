@@ -10,6 +10,13 @@ final class FlowAccount {
     /** A function's flow stands for many objects. So a hot object yields to it unless the function sends this many times more. */
     private static final int OBJECTS_OF_A_FUNCTION = 8;
 
+    private static final int HOLDERS = 3;
+    private static final double SURELY_MORE = 2;
+    private static final double MEMORY_SECONDS = (double) DEMAND_MEMORY.toNanos() / 1e9;
+    private static final double EARNED_BY_A_QUICK_CALL = 2;
+    private static final double QUICK_FOR_EACH_SLOW = 10;
+    private static final double SHARE_AFTER_THE_END = 0.75;
+
     /** Some of the flow's requests. */
     static final class Tally {
         int count;
@@ -31,6 +38,11 @@ final class FlowAccount {
     final Tally stuck = new Tally();
     final RecentShare slow;
     private final DecayingCount sent;
+    private final DecayingCount endedQuickly;
+    private final DecayingCount endedSlowly;
+
+    /** How many nodes like this one send it. */
+    double gateways = 1;
 
     /** About the cores that it asks for, refused or not, as flows are compared. */
     double demand;
@@ -38,6 +50,8 @@ final class FlowAccount {
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
         slow = new RecentShare(RecentShare.MEMORY, AdmissionController.WORK_THAT_PROVES_LITTLE, now);
+        endedQuickly = new DecayingCount(DEMAND_MEMORY, now);
+        endedSlowly = new DecayingCount(DEMAND_MEMORY, now);
         sent = new DecayingCount(DEMAND_MEMORY, now);
     }
 
@@ -54,6 +68,28 @@ final class FlowAccount {
 
     double work(double mostOfEach, double mostOfEachOverdue) {
         return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEachOverdue);
+    }
+
+    void noteEnded(boolean isSlow, double work, long now) {
+        slow.add(isSlow, work, now);
+        (isSlow ? endedSlowly : endedQuickly).add(work, now);
+    }
+
+    /**
+     * All its gateways share what a hot object's holders can take, and a share grows while calls end quickly. It can be less than one
+     * call, so a slow call goes on counting for a moment after its end.
+     *
+     * @param areCoresQueued if so, and more ends than the holders could run, it has spread as far as this node
+     */
+    boolean exceedsItsShareOfHolders(int cores, double horizon, boolean areCoresQueued, long now) {
+        double share = cores * HOLDERS / gateways;
+        double quickly = endedQuickly.at(now);
+        double slowly = endedSlowly.at(now);
+        if (gateways <= HOLDERS || (areCoresQueued && quickly + slowly > SURELY_MORE * share * MEMORY_SECONDS)) {
+            return false;
+        }
+        double earned = quickly > QUICK_FOR_EACH_SLOW * slowly ? EARNED_BY_A_QUICK_CALL * quickly : 0;
+        return inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slowly > horizon * share + earned;
     }
 
     boolean isMostlyOverdue() {

@@ -117,9 +117,6 @@ class AdmissionSimulationTest {
 
     @ParameterizedTest
     @CsvSource({"12, 0.45", "100, 0.8"})
-    @ExpectedToFail(
-            issue = "A surge on a hot object that cannot spread queues for seconds",
-            with = "the longest mean wait")
     void theQueueOfASurgeOnThreeHoldersSettles(int nodes, double belowSeconds) {
         assertThatASurgeQueuesBriefly(nodes, true, belowSeconds);
     }
@@ -128,6 +125,16 @@ class AdmissionSimulationTest {
     @ExpectedToFail(issue = "Calls queue too long in a flood or a sudden slowdown", with = "the longest mean wait")
     void theQueueOfASurgeThatSpreadsSettles() {
         assertThatASurgeQueuesBriefly(NODES, false, 0.35);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 100", "100, 40", "100, 100", "600, 100"})
+    void aHotObjectThatSpreadsIsServedInFullFromItsThirdSecond(int nodes, int millis) {
+        cluster = new QueueingModel(nodes, 2, 2);
+        Source hot = source("hot", Kind.HOT_OBJECT, millis, _ -> 0.4);
+        cluster.run(SECONDS, hot);
+
+        assertThat(shareOnTime(2, SECONDS, hot)).isGreaterThan(0.99);
     }
 
     @Test

@@ -19,7 +19,6 @@ import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
@@ -68,6 +67,7 @@ public final class HomeClient {
     private final Budget largeEntries;
     private final RecordRetention retention;
     private final Function<KeyHash, ShardId> shardOf;
+    private final SlowHomes slowHomes;
     private final Map<ShardId, Stamp> stamps = new ConcurrentHashMap<>();
 
     HomeClient(GroupCalls groups) {
@@ -100,6 +100,11 @@ public final class HomeClient {
         this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
+        slowHomes = new SlowHomes(this, shardOf);
+    }
+
+    SlowHomes slowHomes() {
+        return slowHomes;
     }
 
     MonotonicClock clock() {
@@ -187,8 +192,9 @@ public final class HomeClient {
      *
      * @param fence names a fence that each home sets before it answers, unless it has. From then on it accepts no command
      *     that was made before
+     * @param others machines that may take a module over from an invocation that has been accepted, and answer the same query
      */
-    public Set<String> modulesInUse(ClusterMap map, long fence) throws HomeUnreachable {
+    public Set<String> modulesInUse(ClusterMap map, long fence, MachineId... others) throws HomeUnreachable {
         Set<String> hashes = new HashSet<>();
         long last = Long.MAX_VALUE;
         do {
@@ -198,14 +204,16 @@ public final class HomeClient {
                 commit(first, Command.newBuilder().setFence(fence), Deadline.after(clock, CENSUS_PATIENCE));
                 answer = modulesInUseAt(first, HomeMachine.ID);
             }
-            // A workflow takes a module over from a step that was accepted before the fence.
-            ModulesInUse ofWorkflows = modulesInUseAt(first, WorkflowMachine.ID);
+
             hashes.addAll(answer.getHashesList());
-            hashes.addAll(ofWorkflows.getHashesList());
+
             // A shard that has never split does not know its range, but then the map does.
-            last = Math.min(
-                    Math.min(answer.getLastKeyHash(), ofWorkflows.getLastKeyHash()),
-                    map.rangeAround(first).last());
+            last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
+            for (MachineId other : others) {
+                ModulesInUse more = modulesInUseAt(first, other);
+                hashes.addAll(more.getHashesList());
+                last = Math.min(last, more.getLastKeyHash());
+            }
         } while (last < Long.MAX_VALUE);
         return hashes;
     }
@@ -351,7 +359,7 @@ public final class HomeClient {
         }
     }
 
-    /** Has home make an entry now, for a Finish that waits for one. */
+    /** Has home make an entry now, for a Finish that waits for one, or to be timed. */
     void hurry(String id, Deadline deadline) throws HomeUnreachable {
         var _ = commit(InvocationIds.homeOf(id), Command.newBuilder().setHurry(true), deadline);
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.map.KeyHash;
 import java.util.HexFormat;
 
@@ -11,6 +12,11 @@ import java.util.HexFormat;
  * commit both. Any other id is hashed as if it were an object's name.
  */
 public final class InvocationIds {
+    public static final String EVENT_STEM = "event.";
+
+    /** The name of a workflow's first step. */
+    public static final String START = "start";
+
     private static final int DIGITS = 16;
 
     private InvocationIds() {}
@@ -28,11 +34,24 @@ public final class InvocationIds {
         return routed(unique, KeyHash.of(object));
     }
 
-    public static String routed(String unique, KeyHash home) {
+    /** The id of a workflow's step, which has the workflow's home. */
+    public static String ofStep(String workflow, String step) {
+        return routed(workflow + ".step." + step, homeOf(workflow));
+    }
+
+    private static String routed(String unique, KeyHash home) {
         return unique + "@" + HexFormat.of().toHexDigits(home.value());
     }
 
     public static boolean isAtHome(String id, String object) {
         return homeOf(id).equals(KeyHash.of(object));
+    }
+
+    /** Stands for the event, whichever id its delivery has. */
+    public static String ofEvent(Origin origin) {
+        return routed(
+                EVENT_STEM + HexFormat.of().toHexDigits(origin.getSubscription()) + "."
+                        + (origin.getIsOfJob() ? 0 : origin.getVersion()),
+                origin.getObject());
     }
 }

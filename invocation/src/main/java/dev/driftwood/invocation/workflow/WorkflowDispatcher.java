@@ -18,15 +18,18 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,10 +133,15 @@ public final class WorkflowDispatcher {
                             rows.member(id.workflow(), 0).orElseThrow());
                     chores.add(new Chore(id, () -> forget(root)));
                 });
-        rows.dueIn(WorkflowTable.Queue.READY, now)
-                .limit(MAX_ROWS_SEARCHED)
-                .filter(isOpen)
-                .limit(Math.max(0, maxAtOnce - inHand.size()))
+        int room = Math.max(0, maxAtOnce - inHand.size());
+        UnaryOperator<Stream<MemberId>> first =
+                due -> due.limit(MAX_ROWS_SEARCHED).filter(isOpen).limit(room);
+        // Only a sleep waits for a clock, so one that is wrong holds up nothing else.
+        Stream.concat(
+                        first.apply(rows.dueIn(WorkflowTable.Queue.SLEEPING, now)),
+                        first.apply(rows.dueIn(WorkflowTable.Queue.READY, Long.MAX_VALUE)))
+                .sorted(Comparator.comparingLong(MemberId::millis))
+                .limit(room)
                 .forEach(id -> {
                     Request step = stepOf(rows, id);
                     chores.add(new Chore(id, () -> send(step)));
@@ -202,15 +210,15 @@ public final class WorkflowDispatcher {
     }
 
     private Progress forget(WorkflowStep root) {
-        WorkflowCommand.Forget.Builder forget = WorkflowCommand.Forget.newBuilder();
-        while (workflows
-                        .propose(root, WorkflowCommand.newBuilder().setForget(forget))
-                        .orElse(null)
-                instanceof WorkflowReport left) {
-            if (left.hasStateToDelete()) {
-                deleter.accept(Steps.stateOf(
-                        root.toBuilder().setMember(left.getStateToDelete()).build()));
-                forget.setDeletedState(left.getStateToDelete());
+        WorkflowCommand.Builder command =
+                WorkflowCommand.newBuilder().setForget(WorkflowCommand.Forget.getDefaultInstance());
+        for (Optional<WorkflowReport> left = workflows.propose(root, command);
+                left.isPresent();
+                left = workflows.propose(root, command)) {
+            if (left.get().hasStateToDelete()) {
+                int member = left.get().getStateToDelete();
+                deleter.accept(Steps.stateOf(root.toBuilder().setMember(member).build()));
+                command.getForgetBuilder().setDeletedState(member);
             }
         }
         return Progress.DONE;

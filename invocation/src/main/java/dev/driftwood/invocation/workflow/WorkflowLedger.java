@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.workflow;
 
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.TriggerDeliveries;
-import dev.driftwood.invocation.notice.NoticeMachine;
+import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
@@ -16,6 +16,8 @@ import dev.driftwood.invocation.wire.WorkflowOrBuilder;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.invocation.wire.WorkflowWait;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.outbox.Outbox;
 import java.time.Duration;
@@ -39,11 +41,13 @@ import java.util.Optional;
  *   <li><b>The continuation is one of the step's writes,</b> so the two are committed together, or not at all.
  *   <li><b>The command that ends the step says what follows.</b> It makes the children, or gives the parent the report. A step that has
  *       failed has written nothing, so the next one starts from the same continuation and repeats nothing.
+ * <li><b>A revived home</b> may have forgotten steps that wrote, so it accepts no step of an earlier workflow. Their receipts bear the
+ *       name of the workflow's start, or of its event, so one that it has forgotten altogether is not started again.
  * </ol>
  *
  * The {@link WorkflowDispatcher} only proposes, so it may crash, lag or have a rival. Clocks decide only when.
  */
-public final class WorkflowLedger {
+final class WorkflowLedger {
     static final Fault CANCELLED = Fault.newBuilder()
             .setCode("cancelled")
             .setMessage("the workflow was cancelled")
@@ -52,39 +56,26 @@ public final class WorkflowLedger {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
     private static final int FORGOTTEN_AT_ONCE = 256;
 
-    private final Table shard;
+    private final int revival;
+    private final TriggerDeliveries deliveries;
     private final WorkflowTable.Editor rows;
     private final String id;
     private final Workflow.Builder workflow;
 
     /** @param shard the table of any of the shard's machines */
-    WorkflowLedger(Table shard, String id) {
-        this.shard = shard;
+    WorkflowLedger(Table shard, ApplyContext context, String id) {
         this.id = id;
+        revival = RecoveryEpoch.of(context.index()).revival();
+        deliveries = new TriggerDeliveries(shard, context);
         rows = new WorkflowTable.Editor(shard.of(WorkflowMachine.ID));
         workflow = rows.workflow(id).orElse(Workflow.getDefaultInstance()).toBuilder();
     }
 
-    /** Whether a request that home does not know may be accepted. If it is, call {@link #begin}. */
-    public static boolean awaits(Table shard, Request request) {
-        if (!request.hasStep()) {
-            return true;
-        }
-        var ledger = new WorkflowLedger(shard, request.getStep().getWorkflow());
-        return Steps.isStart(request.getStep())
-                ? !ledger.workflow.hasRequest()
-                : ledger.awaiting(request.getStep()).isPresent();
-    }
-
-    public static void begin(Table shard, Request request) {
-        if (request.hasStep()) {
-            new WorkflowLedger(shard, request.getStep().getWorkflow()).begin(request);
-        }
-    }
-
-    /** Call it in the command that ends a step. */
-    public static void end(Table shard, Entry unfinished, Ending ending) {
-        new WorkflowLedger(shard, unfinished.getRequest().getStep().getWorkflow()).end(unfinished, ending);
+    /** Whether a step that home does not know may be accepted. If it is, call {@link #begin}. */
+    boolean awaits(WorkflowStep step) {
+        return Steps.isStart(step)
+                ? !workflow.hasRequest()
+                : awaiting(step).isPresent() && workflow.getRevival() == revival;
     }
 
     WorkflowReport apply(WorkflowCommand command) {
@@ -129,10 +120,11 @@ public final class WorkflowLedger {
                         && workflow.getIsCancelled() == step.getIsCancelled());
     }
 
-    private void begin(Request request) {
+    void begin(Request request) {
         WorkflowMember.Builder member;
         if (Steps.isStart(request.getStep())) {
-            rows.add(workflow.setRequest(request.toBuilder().setId(id).clearStep())
+            rows.add(workflow.setRevival(revival)
+                    .setRequest(request.toBuilder().setId(id).clearStep())
                     .build());
             member = WorkflowMember.newBuilder().setWorkflow(id).setArguments(request.getArguments());
         } else {
@@ -144,13 +136,13 @@ public final class WorkflowLedger {
         rows.save(member.setPhase(Phase.RUNNING));
     }
 
-    private void end(Entry unfinished, Ending ending) {
+    void end(Entry unfinished, Ending ending) {
         Request request = unfinished.getRequest();
         WorkflowStep step = request.getStep();
         long now = request.getTimeMillis() + Math.max(unfinished.getAgeMillis(), ending.getElapsedMicros() / 1000);
         WorkflowMember.Builder member = endTurn(member(step.getMember()));
         workflow.setCpuMicros(workflow.getCpuMicros() + ending.getCpuMicros());
-        new TriggerDeliveries(shard).park(unfinished);
+        deliveries.park(unfinished);
         if (!ending.hasFault()) {
             member.setSteps(member.getSteps() + 1).clearFailures().setHasState(ending.hasWait());
         } else if (isWorthRepeating(ending.getFault())) {
@@ -158,7 +150,7 @@ public final class WorkflowLedger {
             member.setFailures(member.getFailures() + (unfinished.hasBlocked() ? 0 : 1));
         }
         if (isWorthRepeating(ending.getFault()) && member.getFailures() <= WorkflowLimits.MAX_RETRIES_OF_A_STEP) {
-            makeReady(member, now + (FIRST_PAUSE.toMillis() << member.getFailures()));
+            sleep(member, now + (FIRST_PAUSE.toMillis() << member.getFailures()));
         } else if (step.getIsCancelled()) {
             conclude(member, failure(CANCELLED).setLog(ending.getLog()), now);
         } else if (ending.hasWait()) {
@@ -173,13 +165,13 @@ public final class WorkflowLedger {
         return !fault.getCode().isEmpty()
                 && !fault.getOfFunction()
                 && !fault.getCode().equals(Outbox.WRITES_LOST)
-                && !fault.getCode().equals(TriggerDeliveries.OBJECT_DELETED);
+                && !fault.getCode().equals(CommitLedger.OBJECT_DELETED);
     }
 
     private void suspend(WorkflowMember.Builder member, Ending ending, long now) {
         WorkflowWait wait = ending.getWait();
         member.setCheckpoints(member.getCheckpoints() + 1).clearArguments().clearReportsSize();
-        Optional<Fault> passed = WorkflowLimits.passedBy(workflow.build(), member.build(), wait);
+        Optional<Fault> passed = WorkflowLimits.passedBy(workflow.build(), member.build(), wait, now);
         if (passed.isPresent()) {
             conclude(member.setIsFinal(true), failure(passed.get()).setLog(ending.getLog()), now);
             return;
@@ -206,7 +198,11 @@ public final class WorkflowLedger {
                             .setArguments(arguments),
                     now);
         }
-        awaitChildren(member, workflow.getIsCancelled() ? now : wait.getUntilMillis());
+        if (wait.getUntilMillis() > 0 && wait.getArgumentsCount() == 0 && !workflow.getIsCancelled()) {
+            sleep(member, wait.getUntilMillis());
+        } else {
+            awaitChildren(member, now);
+        }
     }
 
     private void awaitChildren(WorkflowMember.Builder member, long millis) {
@@ -218,7 +214,11 @@ public final class WorkflowLedger {
     }
 
     private void makeReady(WorkflowMember.Builder member, long millis) {
-        rows.save(member.setPhase(Phase.READY).setMillis(millis));
+        rows.save(member.setPhase(Phase.READY).setIsSleeping(false).setMillis(millis));
+    }
+
+    private void sleep(WorkflowMember.Builder member, long untilMillis) {
+        rows.save(member.setPhase(Phase.READY).setIsSleeping(true).setMillis(untilMillis));
     }
 
     private void conclude(WorkflowMember.Builder member, Ending.Builder ending, long now) {
@@ -263,18 +263,17 @@ public final class WorkflowLedger {
                 .setRequest(request.toBuilder().setSeed(request.getSeed() + root.getTurn()))
                 .setAttempts(1)
                 .setEnding(root.getEnding());
-        NoticeMachine.queue(shard, whole.build());
         if (whole.getEnding().hasFault()) {
             // Earlier steps have written, so only a person may have its event sent again.
             whole.getEndingBuilder().getFaultBuilder().setMayHaveUnlistedWrites(true);
         }
-        var _ = new TriggerDeliveries(shard).end(whole.build(), whole.build());
+        deliveries.ended(whole.build(), whole.build());
     }
 
     private void wake(WorkflowMember member, long now) {
         if (member.getPhase() == Phase.WAITING) {
             rows.childrenOf(member).forEach(child -> wake(child, now));
-        } else if (member.getPhase() == Phase.READY && member.getMillis() > now) {
+        } else if (member.getPhase() == Phase.READY && member.getIsSleeping()) {
             makeReady(member.toBuilder(), now);
         }
     }

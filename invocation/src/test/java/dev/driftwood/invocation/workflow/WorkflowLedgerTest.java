@@ -11,7 +11,12 @@ import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowWait;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.ShardId;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -20,10 +25,12 @@ import org.junit.jupiter.api.Test;
 /** What the simulator's small workflows do not come to. */
 class WorkflowLedgerTest {
     private static final String ID = "flow";
+    private static final ApplyContext AT_FIRST = contextAt(1);
     private static final Ending RETURNS = Ending.getDefaultInstance();
     private static final Ending TIMES_OUT = failure("timed_out", false);
 
     private final MemoryTable shard = new MemoryTable();
+    private final WorkflowSteps steps = new WorkflowSteps(shard, AT_FIRST);
     private final WorkflowTable rows = new WorkflowTable(shard.of(WorkflowMachine.ID));
 
     @Test
@@ -64,13 +71,21 @@ class WorkflowLedgerTest {
     }
 
     @Test
+    void aRevivedHomeAcceptsNoStepOfAnEarlierWorkflow() {
+        step(0, calls("", 0));
+
+        assertThat(new WorkflowSteps(shard, contextAt(RecoveryEpoch.ofRevival(1).firstIndex())).begin(next(0)))
+                .isFalse();
+    }
+
+    @Test
     void aStepThatWasMadeBeforeACancelIsNotAcceptedAfterIt() {
         step(0, calls("", 0));
         Request early = next(0);
         apply(WorkflowCommand.newBuilder().setCancel(true));
 
-        assertThat(WorkflowLedger.awaits(shard, early)).isFalse();
-        assertThat(WorkflowLedger.awaits(shard, next(0))).isTrue();
+        assertThat(steps.begin(early)).isFalse();
+        assertThat(steps.begin(next(0))).isTrue();
     }
 
     @Test
@@ -110,10 +125,12 @@ class WorkflowLedgerTest {
 
     private void step(int member, Ending ending) {
         Request request = next(member);
-        assertThat(WorkflowLedger.awaits(shard, request)).isTrue();
-        WorkflowLedger.begin(shard, request);
-        assertThat(WorkflowLedger.awaits(shard, request)).isFalse();
-        WorkflowLedger.end(shard, Entry.newBuilder().setRequest(request).build(), ending);
+        assertThat(steps.begin(request)).isTrue();
+
+        assertThat(steps.begin(request)).isFalse();
+        steps.ended(
+                Entry.newBuilder().setRequest(request).build(),
+                Entry.newBuilder().setEnding(ending).build());
     }
 
     private Request next(int number) {
@@ -126,12 +143,16 @@ class WorkflowLedgerTest {
     }
 
     private void apply(WorkflowCommand.Builder command) {
-        var _ = new WorkflowLedger(shard, ID)
+        var _ = new WorkflowLedger(shard, AT_FIRST, ID)
                 .apply(command.setTarget(next(0).getStep()).build());
     }
 
     private WorkflowReport report() {
         return WorkflowMachine.reportOf(rows, ID);
+    }
+
+    private static ApplyContext contextAt(long index) {
+        return new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL);
     }
 
     private static Ending calls(String function, int children) {
