@@ -40,7 +40,6 @@ static coded_track encode_frames(clip *source, stretch part, attempt how) {
       how.most_bits -= bits_of_frame(h264_add(encoder, frame.planes, time, length / showings));
     }
     for (int c = 0; c < RGB; c++) picture_free(&frame.planes[c]);
-    if (frame.end >= part.end) break;  // The next would only be dropped, and it is often a keyframe.
   }
   if (encoder == NULL) container_fail_corrupt(clip_timeline(source)->file, "it has no frame to show at that time");
   coded_track video = h264_finish(encoder);
