@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.membership.MapMachine;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.notice.NoticeMachine;
+import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
@@ -76,6 +77,7 @@ final class ReplicaFiles {
                         new CatalogMachine(),
                         new OutboxMachine(KeyEvents::visitHeads),
                         new NoticeMachine(),
+                        new WorkflowMachine(),
                         new V37HomeMachine())
                 .forEach(machines::register);
     }
