@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -250,6 +251,31 @@ class OutOfRoomTest {
 
             assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
                     .isEqualTo("saved,more");
+        }
+    }
+
+    @Test
+    void theOneVoterWithRoomTakesTheLeadAndSaysWhyItTakesNoWrites() throws Exception {
+        for (int number = 0; number < 2; number++) {
+            mountDisk(Files.createDirectory(folder.resolve("n" + number)), "size=128m");
+        }
+        try (var cluster = clusterWithASavedWrite()) {
+            fill(cluster.node(1).folder);
+            fill(cluster.node(0).folder);
+
+            Node roomy = cluster.node(2);
+            var replica = (LocalReplica) roomy.replica().orElseThrow();
+
+            cluster.runUntil(() -> roomy.leads()
+                    && !replica.hasRoomFor(SplitState.NO_STEP)
+                    && IntStream.range(0, 2)
+                            .allMatch(full -> cluster.node(full)
+                                    .replica()
+                                    .flatMap(each -> ((LocalReplica) each).leader())
+                                    .equals(Optional.of(roomy.id()))));
+
+            assertThatThrownBy(() -> roomy.append("refused")).isInstanceOf(NotApplied.NoRoom.class);
+            assertThat(cluster.node(0).items()).containsExactly("saved");
         }
     }
 

@@ -111,16 +111,21 @@ final class FollowerTracker {
     }
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */
-    boolean isSparedEntries(NodeId node) {
-        return isFull(node) && hasRoom() && !isNeededToSettleDoubt(node);
+    boolean isSparedEntries(NodeId node, boolean areCommitted) {
+        return isFull(node) && (areCommitted || hasRoom()) && !isNeededToSettleDoubt(node);
     }
 
-    /** Whether reads wait for this leader's first commit, and the other voters are not taking its entries. */
+    /**
+     * Whether this leader has yet to commit, and the other voters are not taking its entries. Unless reads wait for that commit, a
+     * peer that lacks earlier writes keeps its ballast.
+     */
     boolean isNeededToSettleDoubt(NodeId node) {
         FollowerProgressPatch follower = followers.get(node);
         var roster = state.context().roster();
         return follower != null
-                && LeaderOperations.isInDoubt(follower.division(), state.context())
+                && !follower.division().getInfo().isLeaderReady()
+                && (follower.info().getNextIndex() > state.context().index()
+                        || LeaderOperations.isInDoubt(follower.division(), state.context()))
                 && roster.voters().stream()
                                 .filter(voter -> !voter.equals(node) && !failedLastCall.contains(voter))
                                 .filter(voter -> voter.equals(host.self()) || (!isFull(voter) && !isSilent(voter)))

@@ -36,6 +36,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
@@ -91,22 +92,20 @@ final class InboundRaftGate {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
-        return voteGuard
-                .enclose(
-                        request.getKind(),
-                        switch (request.getKind()) {
-                            case APPEND ->
-                                append(
-                                        fitting(
-                                                takeable(AppendEntriesRequestProto.parseFrom(body)),
-                                                request.getSettlesDoubt()),
-                                        roundGapFor(request),
-                                        deadline);
-                            case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
-                            case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
-                            case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
-                        })
-                .build();
+        MessageLite reply;
+        switch (request.getKind()) {
+            case APPEND -> {
+                AppendEntriesRequestProto append = takeable(AppendEntriesRequestProto.parseFrom(body));
+                if (!hasRoomFor(append, request.getSettlesDoubt())) {
+                    return Envelope.newBuilder().setLacksRoom(true).build();
+                }
+                reply = append(append, roundGapFor(request), deadline);
+            }
+            case VOTE -> reply = vote(RequestVoteRequestProto.parseFrom(body), deadline);
+            case TAKE_OVER -> reply = takeOver(StartLeaderElectionRequestProto.parseFrom(body));
+            default -> throw new Refused("an unknown kind of message");
+        }
+        return voteGuard.enclose(request.getKind(), reply).build();
     }
 
     /** Delivers the heartbeat by which {@code leader} would say that it leads, and has committed that entry. */
@@ -198,13 +197,10 @@ final class InboundRaftGate {
                 : request;
     }
 
-    private AppendEntriesRequestProto fitting(AppendEntriesRequestProto request, boolean settlesDoubt) throws Refused {
-        if (request.getEntriesCount() > 0
-                && host.reserve().isExhausted()
-                && !(settlesDoubt && host.reserve().drawFor(request.getSerializedSize()))) {
-            throw new Refused("the disk is full");
-        }
-        return request;
+    private boolean hasRoomFor(AppendEntriesRequestProto request, boolean settlesDoubt) {
+        return request.getEntriesCount() == 0
+                || !host.reserve().isExhausted()
+                || (settlesDoubt && host.reserve().drawFor(request.getSerializedSize()));
     }
 
     /** Waiting saves the CPU of this node and its witnesses, so it does that only if it is busy itself. */

@@ -7,6 +7,7 @@ import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
 import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Envelope;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.SnapshotReceipt;
@@ -79,7 +80,11 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 // This keeps a listener's election timer off, whatever Ratis thinks of its progress.
                 .setInitializing(!follower.isVoter())
                 .clearCommitInfos();
-        boolean spared = original.getEntriesCount() > 0 && followers.isSparedEntries(node);
+        boolean spared = original.getEntriesCount() > 0
+                && followers.isSparedEntries(
+                        node,
+                        RatisConversions.lastIndexOf(original)
+                                <= state.applied().getIndex());
         List<LogEntryProto> entries = spared ? List.of() : follower.credit().covered(original.getEntriesList());
         if (entries.size() < original.getEntriesCount()) {
             request.clearEntries().addAllEntries(entries);
@@ -256,6 +261,10 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                     .setSettlesDoubt(kind == Envelope.Kind.APPEND && followers.isNeededToSettleDoubt(peer))
                     .build();
             Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
+            if (reply.getLacksRoom()) {
+                var _ = followers.noteLevel(peer, DiskLevel.FULL);
+                throw new CallFailed.Refused("the disk of " + peer + " is full");
+            }
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());
             return reply;

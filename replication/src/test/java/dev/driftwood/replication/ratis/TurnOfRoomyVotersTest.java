@@ -3,7 +3,6 @@ package dev.driftwood.replication.ratis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.VirtualClock;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +11,7 @@ class TurnOfRoomyVotersTest {
     private final TurnOfRoomyVoters turn = new TurnOfRoomyVoters(clock);
 
     @Test
-    void aFullDiskStandsOnlyIfAVoterIsSilent() {
+    void aFullDiskStandsSoonerIfAVoterIsSilent() {
         assertThat(turn.hasPassed(true)).isFalse();
 
         clock.sleep(Duration.ofSeconds(10));
@@ -24,7 +23,6 @@ class TurnOfRoomyVotersTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Full disks can leave a shard without a leader", with = "after an hour without a leader")
     void aFullDiskStandsAtLastThoughAllVotersAnswer() {
         var _ = turn.hasPassed(false);
 
