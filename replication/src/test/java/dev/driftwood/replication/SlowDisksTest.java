@@ -76,6 +76,23 @@ class SlowDisksTest {
         }
     }
 
+    /** Its syncs are quick and it has all the CPU that it asks for, so only its peers' times show it up. */
+    @Test
+    void soDoesOneThatIsSlowToHaveItsWritesConfirmed() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node slow = cluster.node(0);
+
+            cluster.runUntil(() -> {
+                slow.transport().noteConfirmation(Duration.ofMinutes(1));
+                return slow.transport().wasSlow()
+                        && (cluster.node(1).leads() || cluster.node(2).leads());
+            });
+
+            slow.save("meanwhile");
+        }
+    }
+
     @Test
     void aSlowLeaderThatCannotHandOverIsReplaced() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {

@@ -41,6 +41,11 @@ final class PeerTable {
     /** A link that flaps is trusted again at its first word, so a node that has been cut off asks to be avoided for this long. */
     static final Duration HOLD_DOWN = Duration.ofSeconds(15);
 
+    /** A call waits for about six confirmations, so quicker ones make none late. */
+    private static final long SLOW_FROM_MICROS = Duration.ofMillis(50).toNanos() / 1000;
+
+    private static final int SLOW_OVER_PEERS = 4;
+    private static final int FEWEST_PEERS_COMPARED = 2;
     private static final long FIRST_HEARTBEAT = ticks(Duration.ofMillis(200));
     private static final long HEARTBEAT_INTERVAL = ticks(LATE);
     private static final long CUT_OFF = ticks(Duration.ofMillis(700));
@@ -61,7 +66,10 @@ final class PeerTable {
     /** The rows whose peers owe an answer, are in trouble or are watched. A tick looks at no other. */
     private final Set<Row> attended = ConcurrentHashMap.newKeySet();
 
+    private final ConfirmationTimes confirmations = new ConfirmationTimes();
+
     private volatile long now;
+    private volatile long slowAt = NEVER;
     private volatile long anyHeardAt;
     private volatile long cutOffAt = NEVER;
 
@@ -98,6 +106,45 @@ final class PeerTable {
     /** Whether this node has lately been cut off: several peers fell silent together, and nobody else was heard either. */
     boolean wasCutOff() {
         return now - cutOffAt < ticks(HOLD_DOWN);
+    }
+
+    ConfirmationTimes confirmations() {
+        return confirmations;
+    }
+
+    /**
+     * Whether this node has for several seconds taken far longer to confirm a write than most of its peers. A flood, or a host that
+     * starves all nodes, slows them alike.
+     */
+    boolean isSlow() {
+        return now - slowAt <= ticks(ConfirmationTimes.PERIOD);
+    }
+
+    /** A node that has been relieved of its leads may look quick for that very reason. */
+    boolean wasSlow() {
+        return now - slowAt < ticks(HOLD_DOWN);
+    }
+
+    private void compareWithPeers() {
+        long ownMicros = confirmations.endPeriod();
+        if (ownMicros < SLOW_FROM_MICROS) {
+            return;
+        }
+        long[] ofPeers = rows.values().stream()
+                .filter(Row::isCurrent)
+                .mapToLong(row -> row.head().getConfirmationMicros())
+                .filter(micros -> micros > 0)
+                .sorted()
+                .toArray();
+        if (ofPeers.length >= FEWEST_PEERS_COMPARED && ownMicros > SLOW_OVER_PEERS * ofPeers[ofPeers.length / 2]) {
+            if (!wasSlow()) {
+                log.warn(
+                        "This node takes {} ms to confirm a write, and its peers {} ms, so it leaves its leads and its work to them",
+                        ownMicros / 1000,
+                        ofPeers[ofPeers.length / 2] / 1000);
+            }
+            slowAt = now;
+        }
     }
 
     Optional<PeerCpuBacklog> backlogOf(NodeId peer) {
@@ -147,6 +194,9 @@ final class PeerTable {
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void tick() {
         now++;
+        if (now % ticks(ConfirmationTimes.PERIOD) == 0) {
+            compareWithPeers();
+        }
         if (now % ROW_LIFE == 0) {
             rows.values().removeIf(Row::isForgotten);
         }
@@ -225,7 +275,7 @@ final class PeerTable {
                     Duration.ofNanos(silence * TICK.toNanos()),
                     isUnresponsive,
                     head(),
-                    !isUnresponsive && now - reportedAt < ticks(UNRESPONSIVE),
+                    isCurrent(),
                     now - slowDiskAt < REPORT_LIFE);
         }
 
@@ -282,6 +332,10 @@ final class PeerTable {
             } else {
                 attended.remove(this);
             }
+        }
+
+        boolean isCurrent() {
+            return !isUnresponsive() && now - reportedAt < ticks(UNRESPONSIVE);
         }
 
         boolean isForgotten() {

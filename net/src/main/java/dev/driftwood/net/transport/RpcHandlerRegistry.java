@@ -44,6 +44,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private final Map<TrafficClass, Budget> budgets = new EnumMap<>(TrafficClass.class);
     private final Map<String, DistributionSummary> arrivals = new ConcurrentHashMap<>();
     private final Budget largeReplies;
+    private final PeerTable table;
     private final MeterRegistry metrics;
     private final SchedulingDelayMonitor lag = new SchedulingDelayMonitor(
             System::nanoTime,
@@ -56,12 +57,12 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
     private volatile BiPredicate<Handshake.Party, Rpc<?, ?>> isRefused = (_, _) -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
-    private volatile BooleanSupplier wasCutOff = () -> false;
     private volatile BooleanSupplier isReturning = () -> false;
     private volatile Optional<ReplicaReport> replicas = Optional.empty();
 
-    RpcHandlerRegistry(long inboundBytes, MeterRegistry metrics) {
+    RpcHandlerRegistry(long inboundBytes, Consumer<NodeId> sendHeartbeat, MeterRegistry metrics) {
         this.metrics = metrics;
+        table = new PeerTable(MonotonicClock.SYSTEM, sendHeartbeat);
         Gauge.builder("driftwood.lag", () -> (double) lag.recent().toNanos() / 1e9)
                 .description("How long messages wait for a thread, here or at the peers that this node calls")
                 .baseUnit("seconds")
@@ -155,10 +156,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
         return ownDisk;
     }
 
-    /** Replies say whether this node has been cut off, as that table has it. */
-    PeerTable newPeerTable(Consumer<NodeId> sendHeartbeat) {
-        var table = new PeerTable(MonotonicClock.SYSTEM, sendHeartbeat);
-        wasCutOff = table::wasCutOff;
+    PeerTable table() {
         return table;
     }
 
@@ -168,7 +166,12 @@ final class RpcHandlerRegistry implements AutoCloseable {
         } else if (isReturning()) {
             return Condition.RETURNING;
         }
-        return lag.isSwamped() || wasCutOff.getAsBoolean() ? Condition.AVOID : Condition.WELL;
+        return lag.isSwamped() || table.wasCutOff() || isSlowMachine() ? Condition.AVOID : Condition.WELL;
+    }
+
+    /** A node with a slow disk computes as well as any. */
+    boolean isSlowMachine() {
+        return table.isSlow() && !ownDisk.hasBeenSlow();
     }
 
     void returningWhile(BooleanSupplier condition) {
@@ -192,6 +195,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
                 .setCondition(condition())
                 .setSlowSyncMillis(
                         ownDisk.isSlow() ? Math.clamp(ownDisk.syncTime().toMillis(), 1, Integer.MAX_VALUE) : 0)
+                .setConfirmationMicros(table.confirmations().typicalMicros())
                 .setLagNanos(lag.ownNanos());
         backlog.get().ifPresent(length -> head.setBacklogMicros(length.toNanos() / 1000));
         replicas.ifPresent(head::setReplicas);

@@ -88,8 +88,8 @@ public final class Transport implements AutoCloseable {
     /** Starts listening. Calls are refused until their handlers are in place. */
     public Transport(NodeId self, Settings settings, Directory directory, MeterRegistry metrics) throws IOException {
         this.directory = directory;
-        this.services = new RpcHandlerRegistry(settings.inboundBytes(), metrics);
-        this.table = services.newPeerTable(this::sendHeartbeat);
+        this.services = new RpcHandlerRegistry(settings.inboundBytes(), this::sendHeartbeat, metrics);
+        this.table = services.table();
         this.sockets = new Sockets(self, settings, services, table, this::meet, metrics);
         table.onLate(node -> routeTo(node).map(peers::get).ifPresent(Peer::noteLate));
         sockets.every(PeerTable.TICK, table::tick);
@@ -268,10 +268,20 @@ public final class Transport implements AutoCloseable {
         return table.wasCutOff();
     }
 
+    /** See {@link ConfirmationTimes}. */
+    public void noteConfirmation(Duration time) {
+        table.confirmations().add(time);
+    }
+
+    /** Whether this node has lately taken far longer to confirm a write than its peers, and so should lead nothing. */
+    public boolean wasSlow() {
+        return table.wasSlow();
+    }
+
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isSwamped swamped}, by its own last word. So is one that is returning, and a peer whose link flaps. */
     public boolean isSwamped(NodeId node) {
         return node.equals(self())
-                ? lag().isSwamped() || isReturning()
+                ? lag().isSwamped() || isReturning() || services.isSlowMachine()
                 : table.of(node).condition() != Condition.WELL;
     }
 

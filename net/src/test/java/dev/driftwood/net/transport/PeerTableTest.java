@@ -176,6 +176,66 @@ class PeerTableTest {
         assertThat(table.wasCutOff()).isFalse();
     }
 
+    @Test
+    void aNodeThatConfirmsFarMoreSlowlyThanItsPeersIsSlowAndTakesNoLeadForAWhileAfterwards() {
+        confirmFor(10, 20, 20, 20, 20);
+        confirmFor(5, 200, 20, 20, 200);
+        assertThat(table.wasSlow()).isFalse();
+
+        confirmFor(1, 200, 20, 20, 200);
+        assertThat(table.isSlow()).isTrue();
+
+        confirmFor(5, 20, 20, 20, 20);
+        assertThat(table.isSlow()).isFalse();
+        assertThat(table.wasSlow()).isTrue();
+
+        confirmFor(15, 20, 20, 20, 20);
+        assertThat(table.wasSlow()).isFalse();
+    }
+
+    @Test
+    void aNodeThatStallsIsNotExcusedByItsQuickConfirmationsInBetween() {
+        for (int second = 0; second < 10; second++) {
+            IntStream.range(0, 100).forEach(_ -> table.confirmations().add(Duration.ofMillis(3)));
+            confirmFor(1, 300, 20, 20, 20);
+        }
+
+        assertThat(table.isSlow()).isTrue();
+    }
+
+    @Test
+    void noNodeIsSlowInAFloodOrAmongStarvedNodesOrWhileItMakesNoCallLate() {
+        confirmFor(20, 40, 1, 1, 1);
+        assertThat(table.wasSlow()).isFalse();
+
+        // Its peers' medians take five seconds to show what slows them all.
+        confirmFor(5, 900, 1, 1, 1);
+        confirmFor(10, 900, 250, 900, 10);
+        assertThat(table.wasSlow()).isFalse();
+    }
+
+    @Test
+    void norBesideOnePeerOrThoseThatConfirmNothing() {
+        confirmFor(20, 900, 10, 0, 0);
+
+        assertThat(table.wasSlow()).isFalse();
+    }
+
+    private void confirmFor(int seconds, int ownMillis, int... peersMillis) {
+        List<NodeId> peers = List.of(ONE, OTHER, THIRD);
+        for (int second = 0; second < seconds; second++) {
+            table.confirmations().add(Duration.ofMillis(ownMillis));
+            for (int peer = 0; peer < peers.size(); peer++) {
+                table.reported(
+                        peers.get(peer),
+                        WELL.toBuilder()
+                                .setConfirmationMicros(1000L * peersMillis[peer])
+                                .build());
+            }
+            pass(Duration.ofSeconds(1));
+        }
+    }
+
     private void loseTouchWith(NodeId... peers) {
         List.of(peers).forEach(table::expectAnswer);
         pass(Duration.ofSeconds(1));

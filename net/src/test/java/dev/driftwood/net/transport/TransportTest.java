@@ -460,7 +460,7 @@ class TransportTest {
         var query = rpc("test.query", TrafficClass.CONTROL).asQuery();
         var large = StringValue.of("x".repeat(2 * MIB));
         server.serveParcels(query, (_, _) -> new RpcPayload<>(large, ByteBuffer.allocate(0)));
-        try (var services = new RpcHandlerRegistry(3L * BULK_BUDGET, new SimpleMeterRegistry())) {
+        try (var services = new RpcHandlerRegistry(3L * BULK_BUDGET, _ -> {}, new SimpleMeterRegistry())) {
             Budget.Lease first = services.admitReply(query, large).orElseThrow();
             assertThat(services.admitReply(query, large)).isPresent();
 

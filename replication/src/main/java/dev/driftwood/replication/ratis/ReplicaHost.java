@@ -49,9 +49,9 @@ public record ReplicaHost(
                 .reduce(transport.slowSyncTime(self()), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
-    /** Whether others should lead if they can, because this node {@link #isUnwell} or has a slow disk. */
+    /** Whether others should lead if they can, because this node {@link #isUnwell}, is far slower than they are, or has a slow disk. */
     public boolean shunsLeading() {
-        return isUnwell() || transport.ownDisk().isSlow();
+        return isUnwell() || transport.wasSlow() || transport.ownDisk().isSlow();
     }
 
     /** Whether it {@link #cannotLead}, is starved, or has been cut off. Load is no reason: its leads would only swamp the next node. */

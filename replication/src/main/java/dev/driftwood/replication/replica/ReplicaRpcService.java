@@ -161,7 +161,8 @@ public record ReplicaRpcService(
         boolean sound = host.witnesses().isVouchedFor()
                 && !replica.isDamaged()
                 && replica.raft().hasCaughtUp();
-        boolean fit = sound && !host.isUnwell() && !host.transport().ownDisk().hasBeenSlow();
+        boolean fit =
+                sound && !host.shunsLeading() && !host.transport().ownDisk().hasBeenSlow();
         Optional<NodeId> preferred =
                 host.maps().current().group(replica.group()).map(GroupPlacement::preferredLeader);
         LogPosition end = replica.raft().end();

@@ -135,6 +135,11 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     }
 
     @Override
+    public void noteConfirmation(Duration time) {
+        transport.noteConfirmation(time);
+    }
+
+    @Override
     public long nanoTime() {
         return System.nanoTime();
     }

@@ -33,6 +33,9 @@ public interface WitnessEnvironment {
     /** Whether this node gets so little CPU that others should put it on standby if they can. */
     boolean isStarved();
 
+    /** How long a round took, from its beginning until a write quorum had confirmed it. */
+    default void noteConfirmation(Duration time) {}
+
     long nanoTime();
 
     void schedule(Duration delay, Runnable task);

@@ -197,6 +197,7 @@ final class WitnessRounds {
             if (round.configuration()
                     .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), members.excused())) {
                 lease.extendByRound(round.beganAt());
+                node.noteConfirmation(Duration.ofNanos(node.nanoTime() - round.beganAt()));
                 members.noteConfirmed(round.configuration());
                 unconfirmed.removeIf(each -> each.number() <= round.number());
                 confirmedRound = round.number();
