@@ -152,6 +152,7 @@ public final class InvocationService implements AutoCloseable {
     private final InvocationAdmission admission;
     private final ShardCircuitBreaker breaker;
     private final HomeRecoverySupervisor localHomes;
+    private final int cores;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
     private volatile BooleanSupplier isGettingReady = () -> true;
@@ -310,6 +311,7 @@ public final class InvocationService implements AutoCloseable {
                 metrics);
         opened.takeFrom(renditions);
         warmUp = new StartUpPreloader(cluster.maps(), homes, functions);
+        cores = settings.cores();
         localHomes = new HomeRecoverySupervisor(
                 cluster.groups(),
                 transport,
@@ -357,6 +359,11 @@ public final class InvocationService implements AutoCloseable {
     /** See {@link StartUpPreloader#run}. Call it when this node's replicas are running, so that it takes no time from them. */
     public boolean preload() {
         return warmUp.run();
+    }
+
+    /** Whether the homes here have more invocations to run again, from before this node's start, than it has cores. */
+    public boolean hasBacklog() {
+        return localHomes.backlog() > cores;
     }
 
     /** Says that this node is ready. If it expects calls, it takes a few at first, and more as those end in time. */

@@ -14,7 +14,7 @@ import java.time.Duration;
  * a balancer would only overload the others.
  *
  * <p>It also leads a node back after a start. At first the node only follows, and passes its clients' calls on. Once it has applied
- * its logs it is ready, and runs as many of those calls as it can end in time. Once that is all of them, and it answers about as
+ * its logs, and run again most of the calls that it had accepted before, it is ready, and runs as many of those calls as it can end in time. Once that is all of them, and it answers about as
  * fast as its peers, it stops saying that it is returning. Only then is it sent their work, and handed its leads.
  */
 final class HealthCheck implements AutoCloseable {
@@ -80,7 +80,7 @@ final class HealthCheck implements AutoCloseable {
                 Thread.sleep(POLL);
             }
             boolean expectsCalls = functions.preload();
-            while (groups.isCatchingUp()) {
+            while (groups.isCatchingUp() || functions.hasBacklog()) {
                 Thread.sleep(POLL);
             }
             functions.open(expectsCalls);

@@ -204,6 +204,17 @@ public final class InvocationRecovery {
         }
     }
 
+    /** How many invocations from before this node's start could be run now, as of the last review, and may still be on time. */
+    public synchronized long backlog() {
+        return Stream.ofNullable(lastRead)
+                .flatMap(state -> state.active().stream())
+                .filter(invocation -> Optional.ofNullable(watches.get(invocation.sequence()))
+                        .filter(watch -> watch.usedSinceRestart.isPositive())
+                        .isPresent())
+                .filter(invocation -> invocation.shardsToGoOn().noneMatch(node.breaker()::isOpen))
+                .count();
+    }
+
     /** The table changes only with the log, so an idle home is not read again. */
     private State stateOf(Replica replica) throws NotApplied {
         State last = lastRead;

@@ -69,6 +69,11 @@ record UnfinishedInvocation(
         return Stream.concat(Stream.of(number.home()), boundTo.stream()).toList();
     }
 
+    /** The same with the key at which its last attempt stopped. */
+    Stream<KeyHash> shardsToGoOn() {
+        return Stream.concat(shardsToEnd().stream(), blocked.stream().map(at -> new KeyHash(at.getKeyHash())));
+    }
+
     /** A round that may have taken effect is first settled or applied. */
     int commandsToEnd() {
         return isBound ? 2 : 1;

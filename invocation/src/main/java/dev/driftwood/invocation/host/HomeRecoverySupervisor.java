@@ -62,6 +62,11 @@ public final class HomeRecoverySupervisor {
         keeper.hold(current.keySet(), surroundings.nanoTime().getAsLong());
     }
 
+    /** The sum of {@link InvocationRecovery#backlog} over this node's homes. */
+    public long backlog() {
+        return recoveries.values().stream().mapToLong(InvocationRecovery::backlog).sum();
+    }
+
     private Numbers hear(Numbers report) {
         Numbers.Builder over = Numbers.newBuilder();
         for (WireNumber number : report.getNumbersList()) {

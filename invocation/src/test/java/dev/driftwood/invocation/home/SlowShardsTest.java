@@ -141,6 +141,32 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
+    void oneFromBeforeARestartComesBeforeNewCallsUntilItHasEnded() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        var _ = accept(FirstStep.newBuilder());
+        electAfter(Duration.ofSeconds(3));
+
+        reviewUntil(Duration.ofSeconds(4));
+        assertThat(recovery.backlog()).isOne();
+
+        reviewUntil(InvocationDeadline.PROMISED_ANSWER);
+        assertThat(recovery.backlog()).isZero();
+    }
+
+    @Test
+    void butNotWhileItWaitsForAShardThatIsDown() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        acceptAndBlock();
+        isSilent = true;
+        electAfter(Duration.ofSeconds(3));
+
+        reviewUntil(Duration.ofSeconds(10));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+        assertThat(recovery.backlog()).isZero();
+    }
+
+    @Test
     void theTimeUntilARestartedNodeIsReadyCounts() throws Exception {
         restartAndElectAfter(Duration.ofSeconds(10));
 
