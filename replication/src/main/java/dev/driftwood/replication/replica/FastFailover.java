@@ -4,7 +4,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.ParallelPeerQuery;
-import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.wire.Status;
 import dev.driftwood.replication.wire.StatusRequest;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
@@ -22,8 +20,6 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces a leader without waiting for an election timeout. Each survivor compares logs with the
  * others, and only the one that is sure to win stands. It is an ordinary election, so a mistake costs nothing but time.
- *
- * @param leader the one to replace, or this node after a restart
  */
 record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause cause) {
     private static final Logger log = LoggerFactory.getLogger(FastFailover.class);
@@ -34,9 +30,7 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
         /** One follower may only have a bad link, so each survivor must say so. */
         SILENCE("its leader %s is silent"),
         /** Such a leader still sends a heartbeat now and then, and a hand-over has to wait for its disk like any commit. */
-        SLOW_DISK("the disk of its leader %s is slow"),
-        /** Cold nodes have long election timeouts, which a group whose voters have all just started would wait out idly. */
-        RESTART("no voter has led or stood since %s started");
+        SLOW_DISK("the disk of its leader %s is slow");
 
         private final String description;
 
@@ -52,17 +46,17 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
                 StatusRequest.newBuilder().setGroup(replica.group().value()).build();
         Deadline deadline = Deadline.after(POLL_TIMEOUT);
         var asked = new HashSet<>(voters);
-        if (cause == Cause.SILENCE || cause == Cause.SLOW_DISK) {
+        if (cause != Cause.CLOSED_PORT) {
             asked.remove(leader);
         }
         Map<NodeId, Status> survivors = ParallelPeerQuery.<NodeId, Status>of(
                         asked, voter -> host.transport().call(voter, LocalReplica.STATUS, request, deadline))
                 .await(_ -> false, deadline);
-        boolean areEnough = cause == Cause.RESTART
-                ? survivors.size() == voters.size()
-                : survivors.size() > voters.size() / 2 && !survivors.containsKey(leader);
-        boolean undisputed =
-                areEnough && survivors.values().stream().allMatch(status -> status.getTerm() <= term && agrees(status));
+        boolean undisputed = survivors.size() > voters.size() / 2
+                && !survivors.containsKey(leader)
+                && survivors.values().stream()
+                        .allMatch(status ->
+                                status.getTerm() <= term && (cause != Cause.SILENCE || status.getMissesLeader()));
         if (undisputed && heir(survivors).equals(host.self())) {
             log.info("Standing for {}, since {}", replica.group(), cause.description.formatted(leader));
             try {
@@ -73,26 +67,12 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
         }
     }
 
-    private boolean agrees(Status voter) {
-        return switch (cause) {
-            case SILENCE -> voter.getMissesLeader();
-            case RESTART -> voter.getLeader().isEmpty() && voter.getFitToLead();
-            case CLOSED_PORT, SLOW_DISK -> true;
-        };
-    }
-
-    /**
-     * Among quick disks the map's choice wins a tie. Other ties are broken differently in each group, so that one node does not
-     * inherit them all.
-     */
+    /** Among quick disks, ties are broken differently in each group, so that one node does not inherit them all. */
     private NodeId heir(Map<NodeId, Status> survivors) {
         Comparator<Map.Entry<NodeId, Status>> byLog = Comparator.comparing(each ->
                 new LogPosition(each.getValue().getLastTerm(), each.getValue().getLastIndex()));
-        Optional<NodeId> preferred =
-                host.maps().current().group(replica.group()).map(GroupPlacement::preferredLeader);
         return survivors.entrySet().stream()
                 .max(byLog.thenComparing(each -> !host.liveness().hasSlowDisk(each.getKey()))
-                        .thenComparing(each -> preferred.equals(Optional.of(each.getKey())))
                         .thenComparingLong(each -> new SplittableRandom(
                                         each.getKey().disk() + replica.group().value())
                                 .nextLong()))

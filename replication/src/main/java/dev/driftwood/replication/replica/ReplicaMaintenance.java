@@ -275,9 +275,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private void replaceDeadLeaders(ClusterMap map) {
         var isDead = new HashMap<>(Map.of(host.self(), false));
         for (LocalReplica replica : replicas.all()) {
-            if (host.transport().isReturning() && awaitsFirstElection(replica)) {
-                errand(replica.group(), new FastFailover(host, replica, host.self(), FastFailover.Cause.RESTART)::run);
-            }
             replica.leader().ifPresent(leader -> {
                 if (isDead.computeIfAbsent(leader, _ -> hasClosedPort(leader, map))) {
                     errand(
@@ -288,13 +285,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 }
             });
         }
-    }
-
-    /** Every leader begins with an entry, so a later term than the log's shows an election, which must be given its time. */
-    private static boolean awaitsFirstElection(LocalReplica replica) {
-        return replica.raft().leader().isEmpty()
-                && replica.applied().getIndex() >= 0
-                && replica.raft().end().term() == replica.term();
     }
 
     private boolean hasClosedPort(NodeId node, ClusterMap map) {
