@@ -134,6 +134,10 @@ public final class Driftwood {
         }
     }
 
+    /** Reading the other commands' options would add a second to the start of a node. */
+    @Command(name = "driftwood", subcommands = NodeCommand.class)
+    static final class NodeAlone {}
+
     private Driftwood() {}
 
     public static void main(String[] args) {
@@ -142,7 +146,8 @@ public final class Driftwood {
                     "driftwood: an argument is not text in this locale. Give it in UTF-8, with LC_ALL=C.UTF-8");
             System.exit(CommandLine.ExitCode.USAGE);
         }
-        int status = commandLine().execute(args);
+        int status = commandLine(startsANode(args) ? new NodeAlone() : new Driftwood())
+                .execute(args);
         if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
             System.err.println("driftwood: cannot write to standard output");
             status = CommandLine.ExitCode.SOFTWARE;
@@ -161,8 +166,16 @@ public final class Driftwood {
         }
     }
 
+    private static boolean startsANode(String[] args) {
+        return args.length > 0 && args[0].equals("node");
+    }
+
     static CommandLine commandLine() {
-        return withHelp(new CommandLine(new Driftwood()))
+        return commandLine(new Driftwood());
+    }
+
+    private static CommandLine commandLine(Object root) {
+        return withHelp(new CommandLine(root))
                 .registerConverter(ByteSize.class, converter(ByteSize::parse))
                 .registerConverter(LinkRate.class, converter(LinkRate::parse))
                 .registerConverter(Cores.class, converter(Cores::parse))
