@@ -64,7 +64,9 @@ public final class HomeRecoverySupervisor {
 
     /** The sum of {@link InvocationRecovery#backlog} over this node's homes. */
     public long backlog() {
-        return recoveries.values().stream().mapToLong(InvocationRecovery::backlog).sum();
+        return recoveries.values().stream()
+                .mapToLong(InvocationRecovery::backlog)
+                .sum();
     }
 
     private Numbers hear(Numbers report) {

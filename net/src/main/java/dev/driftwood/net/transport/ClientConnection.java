@@ -7,7 +7,6 @@ import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.wire.Condition;
 import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -224,7 +223,6 @@ final class ClientConnection extends PeerConnection {
         if (call.head.getWaitedNanos() != ServerConnection.NO_WAIT_FOR_A_THREAD) {
             schedulingDelayMonitor.waitedAtPeer(call.head.getWaitedNanos());
         }
-        schedulingDelayMonitor.heardOfPeer(call.head.getLagNanos(), call.head.getCondition() != Condition.WELL);
         return switch (call.head.getStatus()) {
             case ANSWERED -> {
                 try {

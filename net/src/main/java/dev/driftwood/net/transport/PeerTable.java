@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ final class PeerTable {
     private final ConfirmationTimes confirmations = new ConfirmationTimes();
 
     private volatile long now;
+    private volatile LagOfPeers lagOfPeers = new LagOfPeers(NEVER, 0);
     private volatile long slowAt = NEVER;
     private volatile long anyHeardAt;
     private volatile long cutOffAt = NEVER;
@@ -108,6 +110,30 @@ final class PeerTable {
         return now - cutOffAt < ticks(HOLD_DOWN);
     }
 
+    /**
+     * The mean of the lags that peers have just reported. One that is swamped counts for little, or a few such nodes would excuse each
+     * other. Those that are returning count in full, since after a restart all are.
+     */
+    long lagOfPeersNanos() {
+        LagOfPeers known = lagOfPeers;
+        if (known.tick() != now) {
+            double mean = currentReports()
+                    .mapToLong(said -> switch (said.getCondition()) {
+                        case AVOID, STARVED -> SchedulingDelayMonitor.SWAMPED_NANOS;
+                        default -> said.getLagNanos();
+                    })
+                    .average()
+                    .orElse(0);
+            known = new LagOfPeers(now, (long) mean);
+            lagOfPeers = known;
+        }
+        return known.nanos();
+    }
+
+    private Stream<Head> currentReports() {
+        return rows.values().stream().filter(Row::isCurrent).map(Row::head);
+    }
+
     ConfirmationTimes confirmations() {
         return confirmations;
     }
@@ -130,9 +156,8 @@ final class PeerTable {
         if (ownMicros < SLOW_FROM_MICROS) {
             return;
         }
-        long[] ofPeers = rows.values().stream()
-                .filter(Row::isCurrent)
-                .mapToLong(row -> row.head().getConfirmationMicros())
+        long[] ofPeers = currentReports()
+                .mapToLong(Head::getConfirmationMicros)
                 .filter(micros -> micros > 0)
                 .sorted()
                 .toArray();
@@ -240,6 +265,8 @@ final class PeerTable {
     private static long ticks(Duration time) {
         return time.toNanos() / TICK.toNanos();
     }
+
+    private record LagOfPeers(long tick, long nanos) {}
 
     private record Report(Head head, long atNanos) {}
 

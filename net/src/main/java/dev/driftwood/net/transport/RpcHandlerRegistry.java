@@ -46,10 +46,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private final Budget largeReplies;
     private final PeerTable table;
     private final MeterRegistry metrics;
-    private final SchedulingDelayMonitor lag = new SchedulingDelayMonitor(
-            System::nanoTime,
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
-            CpuStarvationDetector::spinInBackground);
+    private final SchedulingDelayMonitor lag;
     private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
@@ -63,6 +60,11 @@ final class RpcHandlerRegistry implements AutoCloseable {
     RpcHandlerRegistry(long inboundBytes, Consumer<NodeId> sendHeartbeat, MeterRegistry metrics) {
         this.metrics = metrics;
         table = new PeerTable(MonotonicClock.SYSTEM, sendHeartbeat);
+        lag = new SchedulingDelayMonitor(
+                System::nanoTime,
+                table::lagOfPeersNanos,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+                CpuStarvationDetector::spinInBackground);
         Gauge.builder("driftwood.lag", () -> (double) lag.recent().toNanos() / 1e9)
                 .description("How long messages wait for a thread, here or at the peers that this node calls")
                 .baseUnit("seconds")

@@ -19,7 +19,7 @@ public final class SchedulingDelayMonitor {
     private static final long READING_NANOS = Duration.ofMillis(10).toNanos();
 
     /** A commit waits about six times, and giving up on an invocation takes three commits. */
-    private static final long SWAMPED_NANOS = Duration.ofMillis(100).toNanos();
+    static final long SWAMPED_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A node that lags less than this keeps up, however idle its peers are. */
     private static final long COMFORTABLE_NANOS = Duration.ofMillis(25).toNanos();
@@ -38,7 +38,7 @@ public final class SchedulingDelayMonitor {
     private final CpuStarvationDetector starvation;
     private final RecentWaitMean here = new RecentWaitMean();
     private final RecentWaitMean atPeers = new RecentWaitMean();
-    private final RecentWaitMean ofPeers = new RecentWaitMean();
+    private final LongSupplier lagOfPeers;
     private long latenessNanos;
     private long swampedForNanos;
     private volatile Reading last;
@@ -46,7 +46,10 @@ public final class SchedulingDelayMonitor {
     private record Reading(
             long at, Duration lag, long ownNanos, boolean isSwamped, boolean isStarved, long keepsUpSince) {}
 
-    SchedulingDelayMonitor(LongSupplier nanoTime, LongSupplier cpuNanos, Consumer<Duration> spin) {
+    /** @param lagOfPeers see {@link PeerTable#lagOfPeersNanos} */
+    SchedulingDelayMonitor(
+            LongSupplier nanoTime, LongSupplier lagOfPeers, LongSupplier cpuNanos, Consumer<Duration> spin) {
+        this.lagOfPeers = lagOfPeers;
         this.nanoTime = nanoTime;
         long now = nanoTime.getAsLong();
         starvation = new CpuStarvationDetector(cpuNanos, spin, now);
@@ -60,11 +63,6 @@ public final class SchedulingDelayMonitor {
     /** Also for a request that waited here, because the peer could not keep up with those before it. */
     public void waitedAtPeer(long nanos) {
         atPeers.add(nanos);
-    }
-
-    /** Takes a peer's {@link #ownNanos}. A swamped one counts for little, or a few such nodes would excuse each other. */
-    void heardOfPeer(long itsOwnNanos, boolean isSwamped) {
-        ofPeers.add(isSwamped ? SWAMPED_NANOS : itsOwnNanos);
     }
 
     /** While the whole process is held back, messages wait unseen in the kernel. Only a timer shows that. */
@@ -109,10 +107,9 @@ public final class SchedulingDelayMonitor {
         long waitHere = here.meanAfter(elapsed);
         long waitAnywhere = Math.max(waitHere, atPeers.meanAfter(elapsed));
         long own = Math.max(waitHere, latenessNanos);
-        boolean standsOut = own > SWAMPED_OVER_PEERS * ofPeers.meanAfter(elapsed);
-        boolean isSwamped = standsOut && own > SWAMPED_NANOS;
+        boolean isBehindPeers = own > COMFORTABLE_NANOS && own > SWAMPED_OVER_PEERS * lagOfPeers.getAsLong();
+        boolean isSwamped = isBehindPeers && own > SWAMPED_NANOS;
         boolean isLasting = isLasting(isSwamped, elapsed);
-        boolean isBehindPeers = standsOut && own > COMFORTABLE_NANOS;
         boolean isStarved = starvation.update(now, isLasting, isBehindPeers);
         last = new Reading(
                 now,

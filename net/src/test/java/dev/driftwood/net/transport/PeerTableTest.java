@@ -221,6 +221,32 @@ class PeerTableTest {
         assertThat(table.wasSlow()).isFalse();
     }
 
+    @Test
+    void peersThatHaveAllJustStartedExcuseANodeThatLagsAsTheyDoButSwampedOnesDoNot() {
+        long lag = Duration.ofMillis(400).toNanos();
+        for (NodeId peer : List.of(ONE, OTHER)) {
+            table.reported(
+                    peer,
+                    WELL.toBuilder()
+                            .setCondition(Condition.RETURNING)
+                            .setLagNanos(lag)
+                            .build());
+        }
+        pass(Duration.ofSeconds(1));
+        assertThat(table.lagOfPeersNanos()).isEqualTo(lag);
+
+        for (NodeId peer : List.of(ONE, OTHER)) {
+            table.reported(
+                    peer,
+                    WELL.toBuilder()
+                            .setCondition(Condition.STARVED)
+                            .setLagNanos(lag)
+                            .build());
+        }
+        pass(PeerTable.TICK);
+        assertThat(table.lagOfPeersNanos()).isLessThan(lag / 2);
+    }
+
     private void confirmFor(int seconds, int ownMillis, int... peersMillis) {
         List<NodeId> peers = List.of(ONE, OTHER, THIRD);
         for (int second = 0; second < seconds; second++) {

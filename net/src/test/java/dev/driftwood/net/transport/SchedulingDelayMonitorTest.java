@@ -12,9 +12,10 @@ class SchedulingDelayMonitorTest {
     private static final Duration LONG = Duration.ofMillis(200);
 
     private final AtomicLong now = new AtomicLong();
+    private final AtomicLong lagOfPeers = new AtomicLong();
     private final AtomicLong cpu = new AtomicLong();
     private final SchedulingDelayMonitor schedulingDelayMonitor =
-            new SchedulingDelayMonitor(now::get, cpu::get, this::spin);
+            new SchedulingDelayMonitor(now::get, lagOfPeers::get, cpu::get, this::spin);
     private double cores = 2;
     private double spareCores;
 
@@ -122,7 +123,7 @@ class SchedulingDelayMonitorTest {
         for (long step = 0; step < time.dividedBy(STEP); step++) {
             schedulingDelayMonitor.waitedHere(here.toNanos());
             schedulingDelayMonitor.waitedAtPeer(atPeers.toNanos());
-            schedulingDelayMonitor.heardOfPeer(atPeers.toNanos(), false);
+            lagOfPeers.set(atPeers.toNanos());
             now.addAndGet(STEP.toNanos());
             cpu.addAndGet((long) (cores * (double) STEP.toNanos()));
             var _ = schedulingDelayMonitor.recent();
