@@ -235,14 +235,19 @@ class OutsideCallsTest {
     }
 
     @Test
+    void aCallHasBeenAcceptedByTheTimeThatItsRequestArrives() {
+        assertThat(run("fetch(origin + '/record').status").result()).isEqualTo("200\n");
+    }
+
+    @Test
     void equalCallsShareNoReplyAndARenditionCannotFetch() {
         String code = "for (let i = 0; i < 300000; i++); fetch(origin + '/equal').status";
-        for (int i = 0; i < 4; i++) {
+        for (int i = 0; i < 10; i++) {
             assertThat(run(code).result()).isEqualTo("200\n");
         }
         cluster.putSource("test/source", "source");
 
-        assertThat(keysAt("/equal").distinct()).hasSize(4);
+        assertThat(keysAt("/equal").distinct()).hasSize(10);
         assertThat(run("driftwood.openRendition('', 'test/source', {code: `fetch(origin + '/never')`})")
                         .errorMessage())
                 .contains("a rendition cannot fetch");
@@ -297,6 +302,11 @@ class OutsideCallsTest {
                     new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1)));
             if (path.equals("/held")) {
                 HELD.acquireUninterruptibly();
+            }
+            if (path.equals("/record")) {
+                String id = exchange.getRequestHeaders().getFirst("Driftwood-Invocation");
+                exchange.sendResponseHeaders(cluster.client().find(id).status() == 404 ? 404 : 200, -1);
+                return;
             }
             String seen = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
             exchange.getResponseHeaders().add("X-Seen", seen);
