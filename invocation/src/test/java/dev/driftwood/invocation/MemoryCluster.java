@@ -24,7 +24,6 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
-import dev.driftwood.store.commit.GapsBetweenTurns;
 import dev.driftwood.store.commit.ShardPort;
 import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.ObjectName;
@@ -135,11 +134,6 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
     @Override
     public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
         return shards.of(to).read(machine, (view, context) -> SimulatedShards.HOMES.query(query, view, context));
-    }
-
-    @Override
-    public GapsBetweenTurns gaps() {
-        return GapsBetweenTurns.NONE;
     }
 
     @Override

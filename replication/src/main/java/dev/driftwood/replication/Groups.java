@@ -18,6 +18,9 @@ public interface Groups extends GroupCalls {
     /** Adds a machine to every group. All are registered before the node starts, and every node has the same. */
     void register(ReplicatedMachine machine);
 
+    /** Has every command pass the gate at the groups that this node leads. It too is set before the node starts. */
+    default void guardWith(CommandGate gate) {}
+
     /**
      * Brings back the groups that cannot go on, each from the newest copy that is left. Saved writes that this copy lacks
      * are lost. It is safe to ask again.

@@ -73,6 +73,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final PeriodicTask collector;
     private final PeriodicTask reporter;
     private volatile Supplier<FileHoldings> fileHoldings = () -> FileHoldings.NO_FILES;
+    private volatile CommandGate gate = CommandGate.OPEN;
     private boolean closed;
 
     /**
@@ -159,7 +160,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         var catchUps = new CatchUpQueue(host.transport().ownDisk()::hasBeenSlow);
         new ReplicaRpcService(host, replicas, upkeep, leaderReclaimThrottle, catchUps, this::meetsPromotionConditions)
                 .serve();
-        new GroupRequestService(host, replicas).serve();
+        new GroupRequestService(host, replicas).serve(() -> gate);
         revivals.serve();
         gauge("replicas", "Replicas running on this node", () -> replicas().size());
         gauge(
@@ -220,6 +221,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     public Witnesses witnesses() {
         return host.witnesses();
+    }
+
+    @Override
+    public void guardWith(CommandGate next) {
+        gate = next;
     }
 
     @Override

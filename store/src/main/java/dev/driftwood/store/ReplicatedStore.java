@@ -60,7 +60,6 @@ import dev.driftwood.store.read.ReaderResources;
 import dev.driftwood.store.read.VersionLookUp;
 import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.store.turn.KeyLeaderCalls;
 import dev.driftwood.store.turn.TurnService;
 import dev.driftwood.store.upkeep.BucketUsageMeter;
 import dev.driftwood.store.upkeep.RevivedCatalogRepair;
@@ -153,7 +152,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 meters);
         var uploads = new UploadResources(
                 shards, transport, shelf, deletionFence, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth));
-        var port = new ClusterShardPort(uploads, new KeyLeaderCalls(transport, groups, shards, MonotonicClock.SYSTEM));
+        var port = new ClusterShardPort(uploads);
         var rows = new StagedRowResolver(port, homes);
         versions = new VersionLookUp(
                 shards,

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommandGate;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.FileHoldings;
 import dev.driftwood.replication.Groups;
@@ -76,6 +77,7 @@ final class ScriptedLog {
     private RecoveryEpoch shardsEra = new RecoveryEpoch(0);
     private volatile Duration commitTime = Duration.ZERO;
     private volatile Optional<NodeId> leader = Optional.empty();
+    private volatile CommandGate leadersGate = CommandGate.OPEN;
     private int queries;
     private int applied;
     private long proposedBytes;
@@ -163,6 +165,16 @@ final class ScriptedLog {
         return HomeShardChanges.commit(changes, isInUpperHalf(home) ? upperHalf : tables, contextOf(home));
     }
 
+    private ByteString proposeThroughGate(GroupRecipient to, ByteString command, Deadline deadline)
+            throws NotApplied, OutcomeUnknown {
+        try (var _ = leadersGate.enter(machine, command, deadline).orElseThrow(() -> new NotApplied("locked"))) {
+            return propose(to, command);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new NotApplied("interrupted");
+        }
+    }
+
     private synchronized ByteString propose(GroupRecipient to, ByteString command) throws NotApplied, OutcomeUnknown {
         proposedBytes += command.size();
         Fate fate = script.isEmpty() ? afterScript : script.remove();
@@ -227,6 +239,7 @@ final class ScriptedLog {
         private volatile Runnable beforeLocalRead = () -> {};
         private Supplier<FileHoldings> holdings = () -> FileHoldings.NO_FILES;
         private volatile boolean leads;
+        private volatile CommandGate gate = CommandGate.OPEN;
 
         View(NodeId self) {
             this.self = self;
@@ -235,6 +248,7 @@ final class ScriptedLog {
         void lead() {
             leader = Optional.of(self);
             leads = true;
+            leadersGate = gate;
         }
 
         void intercept(Interceptor next) {
@@ -266,12 +280,18 @@ final class ScriptedLog {
         public void register(ReplicatedMachine same) {}
 
         @Override
+        public void guardWith(CommandGate next) {
+            gate = next;
+        }
+
+        @Override
         public ByteString propose(GroupRecipient to, MachineId id, ByteString command, Deadline deadline)
                 throws NotApplied, OutcomeUnknown {
             interceptor.before(to, id, true);
             Optional.ofNullable(interludes.poll()).ifPresent(Runnable::run);
-            ByteString result =
-                    id.equals(CatalogMachine.ID) ? applyToCatalog(to, command) : ScriptedLog.this.propose(to, command);
+            ByteString result = id.equals(CatalogMachine.ID)
+                    ? applyToCatalog(to, command)
+                    : proposeThroughGate(to, command, deadline);
             if (commitTime.isPositive() && deadline.remaining().compareTo(commitTime) < 0) {
                 throw new OutcomeUnknown("the caller did not wait for it");
             }

@@ -2,10 +2,8 @@ package dev.driftwood.store;
 
 import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
@@ -16,10 +14,7 @@ import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.TurnAnswer;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ShardView;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,55 +61,18 @@ class TurnsTest extends StoreScenario {
     }
 
     @Test
-    void aTurnThatBarsOthersHoldsAPlainWriteBackUntilItIsEnded() {
+    void waitersAndHoldersLeaveNothingInTheLog() {
+        long before = rig.log.proposedBytes();
+
         var _ = take(b, 1, true);
-        assertThatThrownBy(() -> c.store().write(putting(new byte[1]), Deadline.after(Duration.ofMillis(200))))
-                .isInstanceOf(StoreException.class);
-        assertThat(a.store().open(NAME, deadline())).isEmpty();
+        var _ = c.store().lookUpInTurn(NAME, new KeyTurn(2, 2, false, true), deadline());
 
-        b.store().endTurn(NAME, 1);
-
-        eventually().until(() -> rig.log.view(ShardView::stagedKeys).isEmpty());
-    }
-
-    @Test
-    void waitersThatAreCancelledOrDieLeaveNoReservation() {
-        var holder = new KeyTurn(1, 1, false, true);
-        List<Long> granted = new ArrayList<>(List.of(holder.holder()));
-        List<Long> queued = new ArrayList<>();
-        for (long waiter = 2; queued.size() < 2; waiter++) {
-            var _ = take(b, holder.holder(), true);
-            // On a busy machine the holder's lease may have run out.
-            var answer = c.store().lookUpInTurn(NAME, new KeyTurn(waiter, waiter, false, true), deadline());
-            (answer instanceof TurnAnswer.Queued ? queued : granted).add(waiter);
-        }
-
-        c.store().endTurn(NAME, queued.getFirst());
-        granted.forEach(each -> b.store().endTurn(NAME, each));
-
-        eventually()
-                .until(() -> rig.log.view(ShardView::stagedKeys).stream()
-                        .noneMatch(key -> granted.contains(key.getReservedFor())));
+        assertThat(rig.log.proposedBytes()).isEqualTo(before);
         assertThat(rig.log.view(ShardView::stagedKeys)).isEmpty();
     }
 
-    @Test
-    void onBusyCoresEveryTurnAtASharedKeyReservesIt() {
-        var _ = take(b, 1, false);
-        b.store().endTurn(NAME, 1);
-
-        eventually().until(() -> {
-            IntStream.range(0, 1000)
-                    .forEach(_ -> a.transport()
-                            .lag()
-                            .waitedAtPeer(Duration.ofSeconds(1).toNanos()));
-            var _ = take(c, 2, false);
-            return rig.log.view(ShardView::stagedKeys).stream().anyMatch(key -> key.getReservedFor() == 2);
-        });
-    }
-
-    private static KeyState take(Node node, long holder, boolean barsOthers) {
-        var turn = new KeyTurn(holder, holder, false, barsOthers);
+    private static KeyState take(Node node, long holder, boolean hasLost) {
+        var turn = new KeyTurn(holder, holder, false, hasLost);
         while (true) {
             if (node.store().lookUpInTurn(NAME, turn, deadline()) instanceof TurnAnswer.Granted(var key)) {
                 return key;

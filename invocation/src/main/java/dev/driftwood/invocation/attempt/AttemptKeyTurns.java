@@ -205,12 +205,12 @@ final class AttemptKeyTurns {
             state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
         }
         boolean holdsOthers = state.getHeldList().stream().anyMatch(held -> !held.equals(key));
-        return new KeyTurn(state.getHolder(), rank(), holdsOthers, barsOthers());
+        return new KeyTurn(state.getHolder(), rank(), holdsOthers, hasLost());
     }
 
     /** An accepted call that has lost a run can no longer be refused, and may lack the time to lose another. */
-    private boolean barsOthers() {
-        return state.getBarsOthers() || attempt.isRetry();
+    private boolean hasLost() {
+        return state.getHasLost() || attempt.isRetry();
     }
 
     private long rank() {
@@ -335,7 +335,7 @@ final class AttemptKeyTurns {
         if (state.getIsInLine() && state.getHeld(0).equals(key) && state.getPlacesLost() < MAX_PLACES_LOST) {
             state.setPlacesLost(state.getPlacesLost() + 1);
         } else {
-            state.setBarsOthers(state.getBarsOthers() || state.getHeldList().contains(key));
+            state.setHasLost(state.getHasLost() || state.getHeldList().contains(key));
             contestAll(key, commits);
         }
     }

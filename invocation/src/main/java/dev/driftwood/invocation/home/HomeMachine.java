@@ -13,7 +13,11 @@ import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.shard.HomeShardChanges;
+import dev.driftwood.store.shard.KeyWriter;
+import dev.driftwood.store.wire.Write;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,7 +32,7 @@ import java.util.Optional;
  *   0xff                                      the modules in use
  * </pre>
  */
-public class HomeMachine implements ReplicatedMachine {
+public class HomeMachine implements ReplicatedMachine, KeyWriter {
     public static final MachineId ID = new MachineId(3);
     static final ByteString COUNTERS = ByteString.fromHex("fb");
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
@@ -71,11 +75,21 @@ public class HomeMachine implements ReplicatedMachine {
     public boolean mayWaitForCompany(ByteString encoded) {
         Command command = LedgerTable.parse(Command.parser(), encoded);
         FirstStep first = command.getAccept().getFirst();
-        Command.End end = command.hasAccept() ? first.getEnd() : command.getEnd();
+        Command.End end = endOf(command);
         Command.Plan plan = command.hasAccept() ? first.getPlan() : command.getPlan();
         return first.getIsUnderWay()
                 || (end.hasEnding() && !end.getIsUrgent())
                 || (plan.getRound().getIsAnsweredAtWrite() && !plan.getIsUrgent());
+    }
+
+    @Override
+    public List<Write> writesOf(ByteString encoded) {
+        return HomeShardChanges.writesOf(
+                endOf(LedgerTable.parse(Command.parser(), encoded)).getChange());
+    }
+
+    private static Command.End endOf(Command command) {
+        return command.hasAccept() ? command.getAccept().getFirst().getEnd() : command.getEnd();
     }
 
     @Override

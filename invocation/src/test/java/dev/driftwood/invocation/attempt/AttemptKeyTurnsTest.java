@@ -29,14 +29,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AttemptKeyTurnsTest {
     @ParameterizedTest
     @CsvSource({"1, false", "2, true"})
-    void aCallThatHasLostAnAttemptReservesItsKeys(int attempts, boolean reserves) {
+    void aCallThatHasLostAnAttemptAsksForLongerTurns(int attempts, boolean isLonger) {
         Verdict granted = Verdict.newBuilder()
                 .setEntry(Entry.newBuilder().setAttempts(attempts))
                 .build();
 
         Attempt attempt = Attempt.begin(granted, new AttemptTrace.Stop("s0", new FunctionProfiles()));
 
-        assertThat(firstTurnOf(attempt).barsOthers()).isEqualTo(reserves);
+        assertThat(firstTurnOf(attempt).hasLost()).isEqualTo(isLonger);
     }
 
     /** An invocation's id leads to its home, as a key does to its shard. */

@@ -2,6 +2,8 @@ package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.delivery.TriggerDeliveries;
+import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.LedgerTable;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.wire.Command;
@@ -27,12 +29,15 @@ final class SimulatedHomes implements GroupCalls {
     private final Network network;
     private final ShardTables tables;
     private final Sabotage sabotage;
+    private final SimulatedTurns turns;
     private final Consumer<Entry> committed;
     private Consumer<String> steps = _ -> {};
     private Runnable afterEachStepOfACommit = () -> {};
     private long expiries;
 
-    SimulatedHomes(Network network, ShardTables tables, Sabotage sabotage, Consumer<Entry> committed) {
+    SimulatedHomes(
+            Network network, ShardTables tables, SimulatedTurns turns, Sabotage sabotage, Consumer<Entry> committed) {
+        this.turns = turns;
         this.network = network;
         this.tables = tables;
         this.sabotage = sabotage;
@@ -50,8 +55,10 @@ final class SimulatedHomes implements GroupCalls {
                         && !accept.getRequest().getId().contains("@")
                 ? KeyHash.of(accept.getRequest().getArguments().split(" ", 2)[0])
                 : to;
-        return network.change(
-                home, deadline, () -> apply(network.shardOf(home), command).toByteString());
+        try (var _ = turns.pass(new HomeMachine(TriggerDeliveries::new), bytes, deadline)) {
+            return network.change(
+                    home, deadline, () -> apply(network.shardOf(home), command).toByteString());
+        }
     }
 
     @Override

@@ -6,7 +6,9 @@ import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
@@ -20,8 +22,9 @@ import java.util.List;
 import java.util.function.Function;
 
 /** The store's way to its shards. Like the real one, it repeats a call that got no answer, while the first may be on its way. */
-record SimulatedPort(Timeline time, Network network, ShardTables tables, SimulatedTurns gaps) implements ShardPort {
+record SimulatedPort(Timeline time, Network network, ShardTables tables, SimulatedTurns turns) implements ShardPort {
     private static final int MAX_TRIES = 3;
+    private static final ObjectMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
 
     private interface Call<T> {
         T within(Deadline patience) throws NotApplied, OutcomeUnknown;
@@ -35,7 +38,12 @@ record SimulatedPort(Timeline time, Network network, ShardTables tables, Simulat
     @Override
     public Applied propose(KeyHash key, Command command, Deadline deadline) {
         return repeat(
-                patience -> network.change(key, patience, () -> tables.applyToObjects(network.shardOf(key), command)),
+                patience -> {
+                    try (var _ = turns.pass(OBJECTS, command.toByteString(), patience)) {
+                        return network.change(
+                                key, patience, () -> tables.applyToObjects(network.shardOf(key), command));
+                    }
+                },
                 deadline);
     }
 

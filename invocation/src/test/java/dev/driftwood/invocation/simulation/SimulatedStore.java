@@ -127,12 +127,6 @@ final class SimulatedStore implements ObjectCalls {
     public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline onTheRealClock) {
         Supplier<Located> lookAsWriter = () -> {
             long beganAt = world.time.nanos();
-            boolean reserves = turn.barsOthers()
-                    || world.turns.queueOf(name).isAtRiskFromWriters(world.network.commitTimeAt(name.hash()));
-            if (reserves && world.tables.head(name).getStaged().getReservedFor() != turn.holder()) {
-                var reserve = Command.newBuilder().setReserve(reservation(name.toString(), turn.holder()));
-                var _ = propose(name.toString(), reserve, patience());
-            }
             Located found = writers.lookAsWriter(name, patience());
             noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
             return found;
@@ -156,13 +150,13 @@ final class SimulatedStore implements ObjectCalls {
 
     @Override
     public void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity) {
-        world.turns.renew(name, holder, activity);
+        world.turns.queueOf(name).report(holder, activity);
     }
 
     @Override
     public void endTurn(ObjectName name, long holder) {
         tasks.execute(() -> {
-            world.turns.leave(name, holder);
+            world.turns.queueOf(name).end(holder);
             if (world.tables.head(name).getStaged().getReservedFor() == holder) {
                 try {
                     unreserve(name.toString(), holder);

@@ -1,14 +1,17 @@
 package dev.driftwood.invocation.simulation;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.CommandGate;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.store.commit.AppendPlace;
-import dev.driftwood.store.commit.GapsBetweenTurns;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.turn.LockTable;
 import dev.driftwood.store.turn.TurnQueue;
-import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Located;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,18 +21,17 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The queues that leaders keep in memory. Those of turns are the real ones. A turn only ever saves work. */
-final class SimulatedTurns implements GapsBetweenTurns {
+final class SimulatedTurns {
     private static final Duration SHORTEST_NAP = Duration.ofMillis(10);
     private static final Duration LONGEST_NAP = Duration.ofMillis(40);
 
-    private final Timeline time;
-    private final Function<ObjectName, Located> headOf;
-    private final Map<ObjectName, TurnQueue> queues = new HashMap<>();
+    private final LockTable locks;
     private final Map<ObjectName, AppendPlace> predictions = new HashMap<>();
 
     SimulatedTurns(Timeline time, Function<ObjectName, Located> headOf) {
-        this.time = time;
-        this.headOf = headOf;
+        TurnQueue.Sleeper sleeper =
+                (_, longest) -> time.sleep(longest.compareTo(LONGEST_NAP) < 0 ? SHORTEST_NAP : LONGEST_NAP);
+        locks = new LockTable(name -> new TurnQueue(() -> headOf.apply(name), time, time, sleeper), time);
     }
 
     TurnAnswer<Located> take(ObjectName name, KeyTurn turn, Supplier<Located> look) {
@@ -41,9 +43,7 @@ final class SimulatedTurns implements GapsBetweenTurns {
     }
 
     TurnQueue queueOf(ObjectName name) {
-        TurnQueue.Sleeper sleeper =
-                (_, longest) -> time.sleep(longest.compareTo(LONGEST_NAP) < 0 ? SHORTEST_NAP : LONGEST_NAP);
-        return queues.computeIfAbsent(name, _ -> new TurnQueue(() -> headOf.apply(name), time, time, sleeper));
+        return locks.queueOf(name);
     }
 
     /** It keeps no order and notices no loss, so many of its predictions are wrong. */
@@ -61,29 +61,18 @@ final class SimulatedTurns implements GapsBetweenTurns {
         return new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false);
     }
 
-    void renew(ObjectName name, long holder, KeyTurn.Activity activity) {
-        switch (activity) {
-            case ALIVE -> queueOf(name).hear(holder);
-            case PROGRESSING -> queueOf(name).renew(holder);
-            case COMMITTING -> queueOf(name).extend(holder);
-        }
-    }
-
-    @Override
-    public Optional<KeyRows> awaitGap(ObjectName name, long writer, Deadline deadline) {
+    /** Like a router, it sends the command again while the leader sends it back. */
+    CommandGate.Pass pass(ReplicatedMachine machine, ByteString command, Deadline deadline) throws NotApplied {
         try {
-            Optional<Located> key = Optional.empty();
-            while (key.isEmpty() && !deadline.hasPassed()) {
-                key = queueOf(name).awaitGap(writer);
-            }
-            return key.map(Located::getStaged);
+            do {
+                Optional<CommandGate.Pass> pass = locks.enter(machine, command, deadline);
+                if (pass.isPresent()) {
+                    return pass.get();
+                }
+            } while (deadline.pause(LONGEST_NAP));
         } catch (InterruptedException e) {
             throw new AssertionError(e);
         }
-    }
-
-    @Override
-    public void leave(ObjectName name, long holder) {
-        queueOf(name).end(holder);
+        throw new NotApplied("a key that it writes is locked");
     }
 }

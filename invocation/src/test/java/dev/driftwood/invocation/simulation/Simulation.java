@@ -72,7 +72,7 @@ abstract class Simulation {
         turns = new SimulatedTurns(time, tables::head);
         port = new SimulatedPort(time, network, tables, turns);
         record = new RunRecord(time, history);
-        homes = new SimulatedHomes(network, tables, sabotage, record::committed);
+        homes = new SimulatedHomes(network, tables, turns, sabotage, record::committed);
         nodes = new SimulatedNode[nodeCount];
     }
 

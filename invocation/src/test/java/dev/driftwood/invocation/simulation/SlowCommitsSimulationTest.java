@@ -78,8 +78,7 @@ class SlowCommitsSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls that contend for the same keys can be accepted and then fail", with = "failed calls")
-    void evenIfThoseSpoilSeveralTurnsBeforeTheLeaderKnowsOfThem() {
+    void writersWithoutTurnsSpoilNoneAsCommitsTurnSlow() {
         assertThatTheKeysServeAndNoneFails(new Load(2, 3, Duration.ofMillis(500)).amongBlindAppends());
     }
 

@@ -7,6 +7,7 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.CommandGate;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.GroupId;
@@ -19,6 +20,7 @@ import dev.driftwood.replication.wire.Reply;
 import dev.driftwood.replication.wire.Request;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +56,8 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         Reply run(Step step) throws CallFailed;
     }
 
-    public void serve() {
-        host.transport().serve(PROPOSE, (request, caller) -> propose(request, caller.deadline()));
+    public void serve(Supplier<CommandGate> gate) {
+        host.transport().serve(PROPOSE, (request, caller) -> propose(request, gate.get(), caller.deadline()));
         host.transport().serve(QUERY, (request, caller) -> query(request, caller.deadline(), Step::run));
         host.transport().serve(RELAY, (request, caller) -> relay(request, caller.deadline()));
     }
@@ -79,7 +81,7 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         }
     }
 
-    private Reply propose(Request request, Deadline deadline) throws Refused {
+    private Reply propose(Request request, CommandGate gate, Deadline deadline) throws Refused, InterruptedException {
         LocalReplica replica = replica(request);
         Optional<Reply> turnedAway = replica.lineage()
                 .turnAway(request.getCommand())
@@ -122,7 +124,9 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
                         .setNoRoom("this key has used its share of the disks of " + replica.group())
                         .build();
             }
-            return replica.propose(request.getCommand(), deadline);
+            try (var _ = pass(gate, request.getCommand(), deadline)) {
+                return replica.propose(request.getCommand(), deadline);
+            }
         } catch (NotApplied e) {
             String why = String.valueOf(e.getMessage());
             if (replica.isLeader() && host.witnesses().isVouchedFor()) {
@@ -132,6 +136,14 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         } catch (OutcomeUnknown e) {
             return Reply.newBuilder().setUnknown(String.valueOf(e.getMessage())).build();
         }
+    }
+
+    private CommandGate.Pass pass(CommandGate gate, Command command, Deadline deadline)
+            throws Refused, InterruptedException {
+        return command.getMachine() == SplitState.SPLIT_STEP
+                ? CommandGate.Pass.FREE
+                : gate.enter(host.machines().get(command.getMachine()), command.getBody(), deadline)
+                        .orElseThrow(() -> Refused.busy("a key that it writes is locked"));
     }
 
     Reply query(Request request, Deadline deadline, StepRunner forDisk) throws CallFailed {

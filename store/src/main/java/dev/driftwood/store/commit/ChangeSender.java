@@ -189,19 +189,9 @@ final class ChangeSender implements PreparedChanges {
 
     /** For changes that are applied as soon as they are judged. */
     private Optional<CommitResult> outcomeOf(List<Reply> replies, Optional<Round> round, Deadline deadline) {
-        boolean sendsAgain = false;
-        try {
-            Optional<CommitResult> outcome =
-                    replies.stream().allMatch(reply -> WriteResultCodec.hasSucceeded(reply.answer()))
-                            ? Optional.of(applied(replies))
-                            : overcome(replies, round, deadline);
-            sendsAgain = outcome.isEmpty();
-            return outcome;
-        } finally {
-            if (!sendsAgain) {
-                wait.close();
-            }
-        }
+        return replies.stream().allMatch(reply -> WriteResultCodec.hasSucceeded(reply.answer()))
+                ? Optional.of(applied(replies))
+                : overcome(replies, round, deadline);
     }
 
     private static CommitResult applied(List<Reply> replies) {

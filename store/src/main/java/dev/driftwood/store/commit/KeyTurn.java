@@ -8,9 +8,9 @@ import java.time.Duration;
  * @param holder is drawn at random, and is not 0
  * @param rank the lowest is served first. A caller that keeps its rank keeps its place, however often it asks, and at any leader
  * @param holdsOthers whether the holder has the turn of another key, so that others would wait for as long as it does
- * @param barsOthers whether writers that take no turns must wait too. That costs a log entry
+ * @param hasLost whether it has lost a turn or an attempt before, and so may need longer
  */
-public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsOthers) {
+public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean hasLost) {
     public static final Duration LONGEST_LEASE = Duration.ofSeconds(3);
 
     /** A holder whose node has died holds up the queue for this long. */
@@ -33,8 +33,8 @@ public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsO
         return sentAtMillis << TIE_BITS | random >>> (Long.SIZE - TIE_BITS);
     }
 
-    /** How long the turn may last, unless it is asked for again. One that bars others has lost in its turn, and may need longer. */
+    /** How long the turn may last, unless it is asked for again. */
     public Duration lease() {
-        return barsOthers ? LONGEST_LEASE : USUAL_LEASE;
+        return hasLost ? LONGEST_LEASE : USUAL_LEASE;
     }
 }

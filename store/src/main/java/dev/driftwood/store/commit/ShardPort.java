@@ -27,8 +27,6 @@ public interface ShardPort {
     /** It is linearizable too. */
     ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline);
 
-    GapsBetweenTurns gaps();
-
     /** Returns the results in the order of the items, or throws what one of them threw. */
     <T, R> List<R> inParallel(List<T> items, Function<T, R> work);
 }

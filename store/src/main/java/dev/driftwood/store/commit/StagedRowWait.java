@@ -16,35 +16,26 @@ import dev.driftwood.store.wire.RowNote;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One writer's wait for the rows and reservations in its way. It never waits for a dead writer for long: it aborts a round that
  * stays open, and passes a reservation that outlasts every lease. A round waits only for younger ones, so no rounds wait in a circle.
  *
- * <p>A writer that has read nothing, and has neither a turn nor rows, first waits for the {@link GapsBetweenTurns gap} after the key's
- * current turn. Passing that turn, or aborting its round, would have its holder queue and run again.
- *
  * <p>A writer that later rounds could pass for ever reserves its key. That is one that meets rows which overlap, and one that has no rows
  * of its own, and so no age to get its way by, and has been passed once.
  */
-public final class StagedRowWait implements AutoCloseable {
+public final class StagedRowWait {
     private static final Duration OPEN_ROUND_PATIENCE = Duration.ofSeconds(1);
     private static final Duration READERS_PATIENCE = Duration.ofSeconds(3);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
 
-    /** A writer that has only so long left passes the turn that it has waited for. */
-    private static final Duration TIME_TO_PASS = OPEN_ROUND_PATIENCE.multipliedBy(3);
-
     private final ShardPort shards;
     private final RoundHomes homes;
     private final StagedRowResolver rows;
-    private final Map<ObjectName, Long> writersInGaps = new LinkedHashMap<>();
     private Duration patienceWithReservations = KeyTurn.LONGEST_LEASE;
     private boolean hasWaited;
 
@@ -64,46 +55,6 @@ public final class StagedRowWait implements AutoCloseable {
      * @return the key at which that round must give way instead
      */
     public Optional<ObjectName> makeWay(List<Blocked> writes, Optional<Round> own, Deadline deadline) {
-        if (own.isPresent() || deadline.hasPassed()) {
-            return clearWay(writes, own, deadline);
-        }
-        List<Blocked> left =
-                writes.stream().map(blocked -> awaitGap(blocked, deadline)).toList();
-        // A deadline that comes without notice is one for silence, and the next send may have a new one.
-        return deadline.hasPassed() ? Optional.empty() : clearWay(left, own, deadline);
-    }
-
-    /** Lets the next turns begin. It may be used again afterwards. */
-    @Override
-    public void close() {
-        writersInGaps.forEach(shards.gaps()::leave);
-        writersInGaps.clear();
-    }
-
-    /** Returns what is then still in the write's way. */
-    private Blocked awaitGap(Blocked blocked, Deadline deadline) {
-        Write.Builder write = blocked.write();
-        ObjectName name = ObjectName.ofStored(write.getName());
-        if (write.hasExpected() || (write.getTurnHolder() != 0 && !writersInGaps.containsKey(name))) {
-            return blocked;
-        }
-        Deadline patience = Deadline.after(deadline.clock(), patienceWithReservations);
-        long writer = writersInGaps.computeIfAbsent(
-                name, _ -> ThreadLocalRandom.current().nextLong());
-        Optional<KeyRows> left = shards.gaps()
-                .awaitGap(name, writer, deadline.atMost(deadline.remaining().minus(TIME_TO_PASS)));
-        patienceWithReservations = patience.remaining();
-        if (left.isEmpty()) {
-            return blocked;
-        }
-        // No reservation is now that of a turn.
-        KeyRows rest = StagedRowConflicts.only(blocked.by(), left.get().getRowsList()::contains);
-        return new Blocked(
-                write.setIgnoresReservation(true),
-                rest.toBuilder().clearReservedFor().build());
-    }
-
-    private Optional<ObjectName> clearWay(List<Blocked> writes, Optional<Round> own, Deadline deadline) {
         Map<Boolean, List<RoundRows>> byPrecedence =
                 StagedRowConflicts.byRound(writes.stream().map(Blocked::by).toList()).stream()
                         .collect(partitioningBy(theirs -> own.filter(Round.of(theirs.getRound())::isOlderThan)

@@ -13,6 +13,7 @@ import dev.driftwood.store.wire.Changes;
 import dev.driftwood.store.wire.Result;
 import dev.driftwood.store.wire.RoundRows;
 import dev.driftwood.store.wire.StageRows;
+import dev.driftwood.store.wire.Write;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,10 @@ public final class HomeShardChanges {
     public static Answer commit(ByteString forOneEntry, Table callers, ApplyContext context) {
         Changes changes = RowDecoder.parse(forOneEntry, Changes.parser());
         return answer(changes, run(callers, context, commits -> commits.commit(changes)));
+    }
+
+    public static List<Write> writesOf(ByteString forOneEntry) {
+        return RowDecoder.parse(forOneEntry, Changes.parser()).getWritesList();
     }
 
     public static Answer stage(

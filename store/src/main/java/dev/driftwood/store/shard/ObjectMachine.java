@@ -27,6 +27,7 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -48,7 +49,7 @@ import java.util.OptionalLong;
  * <p>Age is measured on the shard's own clock, which only ticks in the log move, so every replica agrees on it and no
  * wall clock can retire anything early.
  */
-public final class ObjectMachine implements ReplicatedMachine {
+public final class ObjectMachine implements ReplicatedMachine, KeyWriter {
     public static final MachineId ID = new MachineId(2);
 
     /** Content up to this size travels in the log and lives in the shard's database. Anything larger is a file. */
@@ -149,6 +150,13 @@ public final class ObjectMachine implements ReplicatedMachine {
     @Override
     public boolean mayUseDiskReserve(ByteString encoded) {
         return !addsClientsData(RowDecoder.parse(encoded, Command.parser()));
+    }
+
+    @Override
+    public List<Write> writesOf(ByteString encoded) {
+        Command command = RowDecoder.parse(encoded, Command.parser());
+        return (command.hasSeveral() ? command.getSeveral().getCommandsList() : List.of(command))
+                .stream().filter(Command::hasWrite).map(Command::getWrite).toList();
     }
 
     private static boolean addsClientsData(Command command) {

@@ -9,46 +9,20 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.commit.GapsBetweenTurns;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.peer.ShardClient;
-import dev.driftwood.store.wire.KeyRows;
-import dev.driftwood.store.wire.Reservation;
-import dev.driftwood.store.wire.TurnReply;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Takes the calls of the {@link TurnService} to a key's leader. One that fails only costs time, so none of them throws. */
-public record KeyLeaderCalls(Transport transport, Groups groups, ShardClient shards, MonotonicClock clock)
-        implements GapsBetweenTurns {
+record KeyLeaderCalls(Transport transport, Groups groups, ShardClient shards, MonotonicClock clock) {
     private static final Logger log = LoggerFactory.getLogger(KeyLeaderCalls.class);
 
-    @Override
-    public Optional<KeyRows> awaitGap(ObjectName name, long writer, Deadline deadline) {
-        while (!deadline.hasPassed()) {
-            Optional<TurnReply> reply = call(
-                    name,
-                    TurnService.GAP,
-                    TurnService.reservation(name, writer),
-                    deadline.atMost(TurnService.LOOK_PATIENCE));
-            if (reply.isEmpty() || reply.get().hasKey()) {
-                return reply.map(admitted -> admitted.getKey().getStaged());
-            }
-        }
-        return Optional.empty();
-    }
-
-    @Override
-    public void leave(ObjectName name, long writer) {
-        tell(name, TurnService.END, writer);
-    }
-
-    void tell(ObjectName name, Rpc<Reservation, Reservation> rpc, long holder) {
+    <Q extends MessageLite> void tell(ObjectName name, Rpc<Q, ?> rpc, Q request) {
         Thread.startVirtualThread(() -> {
-            var _ = call(
-                    name, rpc, TurnService.reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
+            var _ = call(name, rpc, request, Deadline.after(clock, KeyTurn.LONGEST_LEASE));
         });
     }
 

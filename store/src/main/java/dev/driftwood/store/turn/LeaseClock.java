@@ -41,11 +41,6 @@ final class LeaseClock implements MonotonicClock {
         real.sleep(Duration.ofNanos((long) ((double) time.toNanos() * slowdown())));
     }
 
-    /** Whether turns now take so long that a writer who takes none would spoil many of them. */
-    boolean isStretched() {
-        return slowdown() >= MOST_SLOWDOWN / 2.0;
-    }
-
     private double slowdown() {
         return Math.clamp((double) lag.get().toNanos() / (double) HARMLESS_LAG.toNanos(), 1, MOST_SLOWDOWN);
     }

@@ -33,10 +33,10 @@ import java.util.function.Supplier;
  * The oldest of all is never sent away, so every caller gets its keys in the end.
  *
  * <p><b>Why writers who take no turns are not shut out.</b> One that a turn has held up writes in the {@link WriterGap} before
- * the next.
+ * the next. It may have the turn of another key, so a holder that asks again, and is thus waiting for another key, lets it go first.
  *
  * <p><b>Why the dead hold nobody up for long.</b> A lease lasts longer on busy cores, since progress is slow there. But whoever is not
- * heard of at all for {@link KeyTurn#LONGEST_LEASE} of real time has lost its turn, its place or its gap.
+ * heard of at all for {@link KeyTurn#LONGEST_LEASE} of real time has lost its turn or its place.
  */
 public final class TurnQueue {
     /** A waiter asks again after this, so one whose node has died or whose call is over soon leaves the queue. */
@@ -50,10 +50,8 @@ public final class TurnQueue {
 
     private static final Duration WRITERS_LOOK_INTERVAL = LOOK_INTERVAL.multipliedBy(3);
 
-    /** A turn then takes about a second. */
-    private static final Duration SLOW_COMMAND = Duration.ofMillis(200);
-
-    private static final Duration MEMORY_OF_WRITERS = Duration.ofSeconds(15);
+    /** A writer that is sent back comes again after its router's longest pause. */
+    private static final Duration TIME_TO_WRITE_AGAIN = Duration.ofMillis(200);
 
     /** How a waiter passes its time. A simulation sleeps on its own clock instead. */
     public interface Sleeper {
@@ -88,10 +86,8 @@ public final class TurnQueue {
 
     private Optional<Grant> current = Optional.empty();
     private Optional<KeptPlace> kept = Optional.empty();
-    private OptionalLong firstRank = OptionalLong.empty();
-    private Deadline hasOtherWritersUntil;
-    private boolean isShared;
     private long arrivals;
+    private long arrivalsBeforeLine;
 
     /**
      * @param keyHere the key in this node's replica
@@ -102,7 +98,6 @@ public final class TurnQueue {
         this.clock = clock;
         this.leases = leases;
         this.sleeper = sleeper;
-        hasOtherWritersUntil = Deadline.after(clock, Duration.ZERO);
         appends = new AppendLine(leases);
     }
 
@@ -135,44 +130,46 @@ public final class TurnQueue {
         });
     }
 
-    /** Returns the key in this node's replica, if the writer may now write. Otherwise it keeps its place, and should ask again. */
-    public Optional<Located> awaitGap(long writer) throws InterruptedException {
+    /** Returns whether the writer may now write, and must then {@link #end} that. Otherwise it keeps its place for a moment. */
+    boolean awaitGap(long writer) throws InterruptedException {
         Deadline wait = Deadline.after(clock, LONGEST_WAIT);
-        Optional<Located> key = enterGap(writer);
-        while (key.isEmpty() && !wait.hasPassed()) {
+        while (!enterGap(writer)) {
+            if (wait.hasPassed()) {
+                return false;
+            }
             sleeper.sleep(new Semaphore(0), WRITERS_LOOK_INTERVAL);
-            key = enterGap(writer);
         }
-        return key;
+        return true;
     }
 
-    private synchronized Optional<Located> enterGap(long writer) {
+    private synchronized boolean enterGap(long writer) {
         gap.add(writer);
-        hasOtherWritersUntil = Deadline.after(clock, MEMORY_OF_WRITERS);
-        hear(writer);
-        Located key = review();
-        return Optional.of(key).filter(_ -> gap.admits(writer));
+        silentAt.put(writer, Deadline.after(clock, TIME_TO_WRITE_AGAIN));
+        var _ = review();
+        if (gap.admits(writer)) {
+            silentAt.remove(writer);
+        }
+        return gap.admits(writer);
     }
 
-    /** Whether more than one call has asked for a turn. */
-    synchronized boolean isShared() {
-        return isShared;
-    }
-
-    /**
-     * Whether a turn that does not reserve the key would probably be spoilt. Its holder would be accepted and have to queue again, as
-     * would the next, until the key had more accepted calls than it can serve.
-     */
-    public synchronized boolean isAtRiskFromWriters(Duration commandTime) {
-        return commandTime.compareTo(SLOW_COMMAND) >= 0 && !hasOtherWritersUntil.hasPassed();
+    synchronized boolean isHeldBy(long holder) {
+        return current.filter(grant -> grant.turn().holder() == holder).isPresent();
     }
 
     AppendLine appends() {
         return appends;
     }
 
+    public void report(long holder, KeyTurn.Activity activity) {
+        switch (activity) {
+            case ALIVE -> hear(holder);
+            case PROGRESSING -> renew(holder);
+            case COMMITTING -> extend(holder);
+        }
+    }
+
     /** For a holder that is alive, whether or not it makes progress. */
-    public synchronized void hear(long holder) {
+    synchronized void hear(long holder) {
         silentAt.put(holder, Deadline.after(clock, KeyTurn.LONGEST_LEASE));
         endTheSilent();
     }
@@ -186,7 +183,7 @@ public final class TurnQueue {
     }
 
     /** There is a limit, since a holder that makes progress may only be polling for a rival's write. */
-    public synchronized void renew(long holder) {
+    synchronized void renew(long holder) {
         hear(holder);
         current = current.map(
                 grant -> grant.turn().holder() == holder && grant.version().isPresent()
@@ -200,7 +197,7 @@ public final class TurnQueue {
     }
 
     /** For a holder whose commit is under way. A rival that got the turn now would be accepted with a plan that must lose. */
-    public synchronized void extend(long holder) {
+    synchronized void extend(long holder) {
         hear(holder);
         current = current.map(
                 grant -> grant.turn().holder() == holder && grant.version().isPresent()
@@ -239,7 +236,10 @@ public final class TurnQueue {
         if (current.filter(grant -> grant.turn().holder() == turn.holder()
                         && grant.version().isPresent())
                 .isPresent()) {
-            return Optional.of(grant(turn));
+            if (!gap.isWanted()) {
+                return Optional.of(grant(turn));
+            }
+            current = Optional.empty();
         }
         boolean isNext = isFirst(waiter);
         if (isNext) {
@@ -247,7 +247,9 @@ public final class TurnQueue {
             if (current.isEmpty()
                     && !isKeptForOlderThan(turn.rank())
                     && !isLineInTheWay.getAsBoolean()
-                    && !gap.isOpen()) {
+                    && !gap.isOpen()
+                    && !(gap.isWanted() && appends.isBusy() && waiter.arrival() >= arrivalsBeforeLine)) {
+                arrivalsBeforeLine = appends.isBusy() ? arrivalsBeforeLine : arrivals;
                 return Optional.of(grant(turn));
             }
             isNext = current.stream()
@@ -276,7 +278,7 @@ public final class TurnQueue {
         // A new version is either the holder's own, or has spoilt what the holder read.
         current = current.filter(grant -> !grant.leaseEnd().hasPassed()
                 && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
-        if (current.isEmpty()) {
+        if (current.isEmpty() && !appends.isBusy()) {
             gap.open(!waiters.isEmpty() || isKeptForOlderThan(Long.MAX_VALUE));
         }
         return key;
@@ -310,11 +312,6 @@ public final class TurnQueue {
     private synchronized Waiter enter(KeyTurn turn) {
         var waiter = new Waiter(turn, arrivals++, new Semaphore(0));
         waiters.add(waiter);
-        if (turn.barsOthers()) {
-            hasOtherWritersUntil = Deadline.after(clock, MEMORY_OF_WRITERS);
-        }
-        firstRank = OptionalLong.of(firstRank.orElse(turn.rank()));
-        isShared |= firstRank.getAsLong() != turn.rank();
         kept = kept.filter(place -> place.rank() != turn.rank());
         return waiter;
     }

@@ -1,7 +1,6 @@
 package dev.driftwood.store.turn;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
@@ -11,7 +10,6 @@ import dev.driftwood.net.transport.RpcCaller;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
@@ -28,15 +26,14 @@ import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.PlaceRequest;
 import dev.driftwood.store.wire.Reservation;
 import dev.driftwood.store.wire.TurnReply;
+import dev.driftwood.store.wire.TurnReport;
 import dev.driftwood.store.wire.TurnRequest;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** Both ends of the calls for a {@link KeyTurn}. The leader looks the key up itself, so that a turn begins with one message. */
@@ -47,18 +44,10 @@ public final class TurnService {
             Rpc.of("turn.join", TrafficClass.CONTROL, PlaceRequest.parser(), TurnReply.parser());
     private static final Rpc<Write, Applied> APPEND =
             Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
-    static final Rpc<Reservation, TurnReply> GAP =
-            Rpc.of("turn.gap", TrafficClass.CONTROL, Reservation.parser(), TurnReply.parser());
-    static final Rpc<Reservation, Reservation> END =
+    private static final Rpc<TurnReport, Reservation> REPORT =
+            Rpc.of("turn.report", TrafficClass.CONTROL, TurnReport.parser(), Reservation.parser());
+    private static final Rpc<Reservation, Reservation> END =
             Rpc.of("turn.end", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
-
-    private static final Rpc<Reservation, Reservation> ALIVE =
-            Rpc.of("turn.alive", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
-    private static final Rpc<Reservation, Reservation> RENEW =
-            Rpc.of("turn.renew", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
-
-    private static final Rpc<Reservation, Reservation> EXTEND =
-            Rpc.of("turn.extend", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
 
     /** Well within the shortest lease. Most turns end sooner, and are never renewed. */
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
@@ -66,8 +55,7 @@ public final class TurnService {
     /** Beyond its wait in the queue, a leader gets this long to clear the key's rows. */
     static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
 
-    private static final Duration IDLE_QUEUE_MEMORY = Duration.ofSeconds(30);
-    private static final int MAX_QUEUES = 2048;
+    private static final int REPORTS_REMEMBERED = 2048;
 
     private final Transport transport;
     private final Groups groups;
@@ -76,17 +64,12 @@ public final class TurnService {
     private final ShardPort port;
     private final StagedRowResolver rows;
     private final MonotonicClock clock;
-    private final LeaseClock leases;
-    private final LoadingCache<ObjectName, TurnQueue> queues = Caffeine.newBuilder()
-            .maximumSize(MAX_QUEUES)
-            .expireAfterAccess(IDLE_QUEUE_MEMORY)
-            .executor(Runnable::run)
-            .build(this::newQueue);
+    private final LockTable locks;
 
     private record Report(ObjectName name, long holder, KeyTurn.Activity activity) {}
 
     private final Set<Report> latelyRenewed = Collections.newSetFromMap(Caffeine.newBuilder()
-            .maximumSize(MAX_QUEUES)
+            .maximumSize(REPORTS_REMEMBERED)
             .expireAfterWrite(RENEWAL_INTERVAL)
             .executor(Runnable::run)
             .<Report, Boolean>build()
@@ -106,22 +89,18 @@ public final class TurnService {
         this.port = port;
         this.rows = rows;
         this.clock = clock;
-        leases = new LeaseClock(clock, transport.lag()::recent);
+        var leases = new LeaseClock(clock, transport.lag()::recent);
+        locks = new LockTable(
+                name -> new TurnQueue(() -> lookHere(name), clock, leases, TurnQueue.Sleeper.SYSTEM), clock);
     }
 
     public void serve() {
         transport.serve(TAKE, (request, caller) -> grant(request, caller));
         transport.serve(JOIN, (request, caller) -> place(request, caller));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
-        transport.serve(GAP, (writer, _) -> awaitGapHere(writer));
-        transport.serve(ALIVE, (turn, _) -> renewHere(turn, TurnQueue::hear));
-        transport.serve(RENEW, (turn, _) -> renewHere(turn, TurnQueue::renew));
-        transport.serve(EXTEND, (turn, _) -> renewHere(turn, TurnQueue::extend));
+        transport.serve(REPORT, (report, _) -> reportHere(report));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
-    }
-
-    private TurnQueue newQueue(ObjectName name) {
-        return new TurnQueue(() -> lookHere(name), clock, leases, TurnQueue.Sleeper.SYSTEM);
+        groups.guardWith(locks);
     }
 
     /** @param lookUp looks the key up without a turn */
@@ -175,7 +154,7 @@ public final class TurnService {
                 .setHolder(turn.holder())
                 .setRank(turn.rank())
                 .setHoldsOthers(turn.holdsOthers())
-                .setBarsOthers(turn.barsOthers())
+                .setHasLost(turn.hasLost())
                 .build();
     }
 
@@ -188,43 +167,38 @@ public final class TurnService {
     public void renew(ObjectName name, long holder, KeyTurn.Activity activity) {
         var report = new Report(name, holder, activity);
         if (!latelyRenewed.contains(report) && latelyRenewed.add(report)) {
-            Rpc<Reservation, Reservation> rpc = switch (activity) {
-                case ALIVE -> ALIVE;
-                case PROGRESSING -> RENEW;
-                case COMMITTING -> EXTEND;
-            };
-            leaders.tell(name, rpc, holder);
+            var wire = TurnReport.newBuilder()
+                    .setName(name.toString())
+                    .setHolder(holder)
+                    .setActivity(activity.name());
+            leaders.tell(name, REPORT, wire.build());
         }
     }
 
     public void end(ObjectName name, long holder) {
-        leaders.leave(name, holder);
+        leaders.tell(
+                name,
+                END,
+                Reservation.newBuilder()
+                        .setName(name.toString())
+                        .setHolder(holder)
+                        .build());
     }
 
     private interface Wait {
-        TurnAnswer<TurnReply.Builder> at(TurnQueue queue, KeyTurn turn, Function<Boolean, Located> look)
+        TurnAnswer<TurnReply.Builder> at(TurnQueue queue, KeyTurn turn, Supplier<Located> look)
                 throws InterruptedException;
     }
 
     private TurnReply grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
-                request,
-                (queue, turn, look) -> queue.take(turn, () -> look.apply(turn.barsOthers() || isAtRisk(queue, request)))
-                        .map(TurnReply.newBuilder()::setKey),
-                caller);
-    }
-
-    /** A slow turn that is spoilt wastes seconds of every rival's time, and a reservation costs only one entry. */
-    private boolean isAtRisk(TurnQueue queue, TurnRequest request) {
-        return (leases.isStretched() && queue.isShared())
-                || queue.isAtRiskFromWriters(groups.commandTime(KeyHash.of(request.getName())));
+                request, (queue, turn, look) -> queue.take(turn, look).map(TurnReply.newBuilder()::setKey), caller);
     }
 
     private TurnReply place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request.getTurn(),
-                (queue, turn, look) -> queue.joinAppends(turn, request, () -> look.apply(turn.barsOthers()))
-                        .map(TurnReply.newBuilder()::setPlace),
+                (queue, turn, look) -> queue.joinAppends(turn, request, look).map(TurnReply.newBuilder()::setPlace),
                 caller);
     }
 
@@ -232,10 +206,9 @@ public final class TurnService {
             throws CallFailed.Refused, InterruptedException {
         ObjectName name = ObjectName.ofStored(request.getName());
         TurnQueue queue = queueLedHere(name);
-        var turn =
-                new KeyTurn(request.getHolder(), request.getRank(), request.getHoldsOthers(), request.getBarsOthers());
+        var turn = new KeyTurn(request.getHolder(), request.getRank(), request.getHoldsOthers(), request.getHasLost());
         try {
-            return switch (wait.at(queue, turn, reserves -> lookAsWriter(name, turn, reserves, caller))) {
+            return switch (wait.at(queue, turn, () -> rows.lookAsWriter(name, caller.deadline()))) {
                 case TurnAnswer.Granted(var reply) -> reply.build();
                 case TurnAnswer.Queued(var isNext) ->
                     TurnReply.newBuilder().setIsNext(isNext).build();
@@ -245,25 +218,17 @@ public final class TurnService {
         }
     }
 
-    private TurnReply awaitGapHere(Reservation writer) throws CallFailed.Refused, InterruptedException {
-        TurnReply.Builder reply = TurnReply.newBuilder();
-        queueLedHere(ObjectName.ofStored(writer.getName()))
-                .awaitGap(writer.getHolder())
-                .ifPresent(reply::setKey);
-        return reply.build();
-    }
-
     private TurnQueue queueLedHere(ObjectName name) throws CallFailed.Refused {
         if (!shards.isLedHere(shards.of(name.hash()))) {
             throw new CallFailed.Refused("this node does not lead the key's shard");
         }
-        return queues.get(name);
+        return locks.queueOf(name);
     }
 
     private Applied appendHere(Write write, Deadline deadline) throws CallFailed.Refused, InterruptedException {
         ObjectName name = ObjectName.ofStored(write.getName());
         try {
-            return queues.get(name)
+            return locks.queueOf(name)
                     .appends()
                     .propose(write, writes -> proposeTogether(name, writes, deadline), deadline)
                     .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
@@ -282,26 +247,19 @@ public final class TurnService {
         return Command.newBuilder().setWrite(write).build();
     }
 
-    private Located lookAsWriter(ObjectName name, KeyTurn turn, boolean reserves, RpcCaller caller) {
-        Deadline deadline = caller.deadline();
-        if (reserves && lookHere(name).getStaged().getReservedFor() != turn.holder()) {
-            propose(name, Command.newBuilder().setReserve(reservation(name, turn.holder())), deadline);
-        }
-        return rows.lookAsWriter(name, deadline);
-    }
-
-    private Reservation renewHere(Reservation turn, ObjLongConsumer<TurnQueue> renewal) {
-        Optional.ofNullable(queues.getIfPresent(ObjectName.ofStored(turn.getName())))
-                .ifPresent(queue -> renewal.accept(queue, turn.getHolder()));
+    private Reservation reportHere(TurnReport report) {
+        locks.find(report.getName())
+                .ifPresent(queue -> queue.report(report.getHolder(), KeyTurn.Activity.valueOf(report.getActivity())));
         return Reservation.getDefaultInstance();
     }
 
     private Reservation endHere(Reservation turn, Deadline deadline) throws CallFailed.Refused {
         ObjectName name = ObjectName.ofStored(turn.getName());
-        Optional.ofNullable(queues.getIfPresent(name)).ifPresent(queue -> queue.end(turn.getHolder()));
+        locks.find(turn.getName()).ifPresent(queue -> queue.end(turn.getHolder()));
         try {
             if (lookHere(name).getStaged().getReservedFor() == turn.getHolder()) {
-                propose(name, Command.newBuilder().setUnreserve(turn), deadline);
+                var _ = port.propose(
+                        name.hash(), Command.newBuilder().setUnreserve(turn).build(), deadline);
             }
             return Reservation.getDefaultInstance();
         } catch (StoreException failure) {
@@ -312,16 +270,5 @@ public final class TurnService {
     private Located lookHere(ObjectName name) {
         return shards.readHere(shards.of(name.hash()), (view, _) -> view.locate(WriteCommands.locateHead(name)))
                 .orElseGet(Located::getDefaultInstance);
-    }
-
-    private void propose(ObjectName name, Command.Builder command, Deadline deadline) {
-        var _ = port.propose(name.hash(), command.build(), deadline);
-    }
-
-    static Reservation reservation(ObjectName name, long holder) {
-        return Reservation.newBuilder()
-                .setName(name.toString())
-                .setHolder(holder)
-                .build();
     }
 }

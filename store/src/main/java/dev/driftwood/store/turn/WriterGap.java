@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * The writers of one key who take no turn, and whom a turn has held up. They have read nothing, so they cannot spoil one another,
+ * The writers of one key who take no turn. They have read nothing, so they cannot spoil one another,
  * and all share the gap between two turns. Gaps and turns alternate while both are wanted. Its {@link TurnQueue} guards it.
  */
 final class WriterGap {
@@ -29,6 +29,10 @@ final class WriterGap {
 
     boolean admits(long writer) {
         return writing.contains(writer);
+    }
+
+    boolean isWanted() {
+        return !waiting.isEmpty();
     }
 
     boolean isOpen() {

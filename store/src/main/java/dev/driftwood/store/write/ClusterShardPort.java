@@ -3,7 +3,6 @@ package dev.driftwood.store.write;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.commit.GapsBetweenTurns;
 import dev.driftwood.store.commit.ShardPort;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
@@ -16,7 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** The real shards, as a commit sees them. */
-public record ClusterShardPort(UploadResources node, GapsBetweenTurns gaps) implements ShardPort {
+public record ClusterShardPort(UploadResources node) implements ShardPort {
     private static final int CALLS_AT_ONCE = 64;
 
     @Override

@@ -113,7 +113,8 @@ final class RetryingCommit implements AutoCloseable {
         if (upload == null && write.hasPut()) {
             deduplicator.abbreviate(shard, write.getPutBuilder());
         }
-        try (StagedRowWait wait = rows.newWait()) {
+        StagedRowWait wait = rows.newWait();
+        try {
             while (true) {
                 if (upload != null && !write.getNoSuchBucket()) {
                     upload.awaitSynced(content(write));

@@ -119,11 +119,6 @@ final class MemoryShards implements ShardPort {
     }
 
     @Override
-    public GapsBetweenTurns gaps() {
-        return GapsBetweenTurns.NONE;
-    }
-
-    @Override
     public ShardId shardOf(KeyHash key) {
         return new ShardId(1);
     }

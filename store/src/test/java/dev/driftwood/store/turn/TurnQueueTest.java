@@ -9,6 +9,8 @@ import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Place;
+import dev.driftwood.store.wire.PlaceRequest;
 import dev.driftwood.store.wire.RowNote;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -99,7 +101,6 @@ class TurnQueueTest implements MonotonicClock {
         assertThat(duringWaits).isEmpty();
     }
 
-    /** The look is what reserves a key against writers who take no turns. */
     @Test
     void aWaiterThatGetsNoTurnNeverLooksAtTheKeyAndItsEndingEndsNoOtherTurn() throws InterruptedException {
         var _ = ask(1, false);
@@ -114,13 +115,12 @@ class TurnQueueTest implements MonotonicClock {
     @Test
     void writersThatATurnHasHeldUpAllGoBeforeTheNext() throws InterruptedException {
         var _ = ask(1, false);
-        assertThat(queue.awaitGap(7)).isEmpty();
-        assertThat(queue.awaitGap(8)).isEmpty();
-        write();
+        duringWaits.add(() ->
+                assertThatCode(() -> assertThat(queue.awaitGap(8)).isTrue()).doesNotThrowAnyException());
+        duringWaits.add(this::write);
 
+        assertThat(queue.awaitGap(7)).isTrue();
         assertThat(ask(2, false)).isInstanceOf(TurnAnswer.Queued.class);
-        assertThat(queue.awaitGap(7)).isPresent();
-        assertThat(queue.awaitGap(8)).isPresent();
         queue.end(7);
         assertThat(ask(2, false)).isInstanceOf(TurnAnswer.Queued.class);
         queue.end(8);
@@ -129,10 +129,10 @@ class TurnQueueTest implements MonotonicClock {
 
     @Test
     void laterWritersWaitForThatTurn() throws InterruptedException {
-        assertThat(queue.awaitGap(7)).isPresent();
+        assertThat(queue.awaitGap(7)).isTrue();
         duringWaits.add(() -> {
             queue.end(7);
-            assertThatCode(() -> assertThat(queue.awaitGap(8)).isEmpty()).doesNotThrowAnyException();
+            assertThatCode(() -> assertThat(queue.awaitGap(8)).isFalse()).doesNotThrowAnyException();
         });
 
         assertThat(ask(1, false)).isEqualTo(granted());
@@ -140,12 +140,50 @@ class TurnQueueTest implements MonotonicClock {
     }
 
     @Test
-    void aWriterThatFallsSilentLosesItsGap() throws InterruptedException {
-        assertThat(queue.awaitGap(7)).isPresent();
+    void aWriterThatIsSentBackKeepsItsPlaceWhileItComesAgain() throws InterruptedException {
+        var _ = ask(1, false);
+        assertThat(queue.awaitGap(7)).isFalse();
+        write();
+        duringWaits.add(() ->
+                assertThatCode(() -> assertThat(queue.awaitGap(7)).isTrue()).doesNotThrowAnyException());
 
-        awaitTurn(1);
+        assertThat(ask(2, false)).isInstanceOf(TurnAnswer.Queued.class);
+        assertThat(duringWaits).isEmpty();
+    }
 
-        assertThat(Duration.ofNanos(now)).isEqualTo(KeyTurn.LONGEST_LEASE);
+    @Test
+    void aWriterThatDoesNotComeAgainLosesItsPlace() throws InterruptedException {
+        var _ = ask(1, false);
+        assertThat(queue.awaitGap(7)).isFalse();
+        write();
+
+        assertThat(ask(2, false)).isEqualTo(granted());
+    }
+
+    /** That writer may have the key for which the holder is waiting. */
+    @Test
+    void aHolderThatAsksAgainLetsAWaitingWriterGoFirst() throws InterruptedException {
+        var _ = ask(1, false);
+        assertThat(queue.awaitGap(7)).isFalse();
+        duringWaits.add(() ->
+                assertThatCode(() -> assertThat(queue.awaitGap(7)).isTrue()).doesNotThrowAnyException());
+
+        assertThat(ask(1, false)).isInstanceOf(TurnAnswer.Queued.class);
+        assertThat(duringWaits).isEmpty();
+    }
+
+    @Test
+    void aWriterWaitsForALineOfAppendsWhichThenTakesNobodyElse() throws InterruptedException {
+        assertThat(join(1)).isInstanceOf(TurnAnswer.Granted.class);
+        assertThat(queue.awaitGap(7)).isFalse();
+        duringWaits.add(() -> {
+            queue.end(1);
+            assertThatCode(() -> assertThat(queue.awaitGap(7)).isTrue()).doesNotThrowAnyException();
+        });
+
+        assertThat(join(2)).isInstanceOf(TurnAnswer.Queued.class);
+        queue.end(7);
+        assertThat(join(2)).isInstanceOf(TurnAnswer.Granted.class);
     }
 
     @Test
@@ -226,6 +264,11 @@ class TurnQueueTest implements MonotonicClock {
         } catch (InterruptedException e) {
             throw new AssertionError(e);
         }
+    }
+
+    private TurnAnswer<Place> join(long caller) throws InterruptedException {
+        return queue.joinAppends(
+                new KeyTurn(caller, caller, false, false), PlaceRequest.getDefaultInstance(), () -> key);
     }
 
     private void awaitTurn(long caller) {
