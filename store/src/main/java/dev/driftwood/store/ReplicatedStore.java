@@ -123,7 +123,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
             Groups groups,
             MeterRegistry meters)
             throws IOException {
-        heat = new ObjectHeat(System::nanoTime, () -> maps.current().members().size());
+        heat = new ObjectHeat(System::nanoTime, () -> maps.current().members().size(), settings.cacheBytes());
         cacheBytes = settings.cacheBytes();
         long sixteenth = settings.memoryBytes() / 16;
         pool = new BufferPool(

@@ -210,7 +210,7 @@ public final class AdmissionController {
         waitForCore = wait;
     }
 
-    /** Notes that the whole cluster sends so many times as much of a hot object's flow as this node does. */
+    /** Notes that so many nodes like this one send a hot object's calls to its holders, since no other node can copy it. */
     public synchronized void noteGateways(AdmissionFlow flow, double gateways) {
         unfinished.accountOf(flow, review()).gateways = gateways;
     }
@@ -281,10 +281,7 @@ public final class AdmissionController {
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
-        if (kind == Kind.HOT_OBJECT
-                && (own.isMostlyOverdue()
-                        || own.exceedsItsShareOfHolders(
-                                cores, horizon, queuedAtCores.at(now) > SHARE_BY_CHANCE, now))) {
+        if (kind == Kind.HOT_OBJECT && (own.isMostlyOverdue() || own.exceedsItsShareOf(horizon * cores, now))) {
             // Its holders are full, which no pace of this node shows.
             return false;
         }

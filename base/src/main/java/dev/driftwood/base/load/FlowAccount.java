@@ -11,8 +11,6 @@ final class FlowAccount {
     private static final int OBJECTS_OF_A_FUNCTION = 8;
 
     private static final int HOLDERS = 3;
-    private static final double SURELY_MORE = 2;
-    private static final double MEMORY_SECONDS = (double) DEMAND_MEMORY.toNanos() / 1e9;
     private static final double EARNED_BY_A_QUICK_CALL = 2;
     private static final double QUICK_FOR_EACH_SLOW = 10;
     private static final double SHARE_AFTER_THE_END = 0.75;
@@ -41,7 +39,7 @@ final class FlowAccount {
     private final DecayingCount endedQuickly;
     private final DecayingCount endedSlowly;
 
-    /** How many nodes like this one send it. */
+    /** How many nodes like this one send it to the same three holders. */
     double gateways = 1;
 
     /** About the cores that it asks for, refused or not, as flows are compared. */
@@ -78,18 +76,13 @@ final class FlowAccount {
     /**
      * All its gateways share what a hot object's holders can take, and a share grows while calls end quickly. It can be less than one
      * call, so a slow call goes on counting for a moment after its end.
-     *
-     * @param areCoresQueued if so, and more ends than the holders could run, it has spread as far as this node
      */
-    boolean exceedsItsShareOfHolders(int cores, double horizon, boolean areCoresQueued, long now) {
-        double share = cores * HOLDERS / gateways;
+    boolean exceedsItsShareOf(double workOfAHolder, long now) {
         double quickly = endedQuickly.at(now);
         double slowly = endedSlowly.at(now);
-        if (gateways <= HOLDERS || (areCoresQueued && quickly + slowly > SURELY_MORE * share * MEMORY_SECONDS)) {
-            return false;
-        }
         double earned = quickly > QUICK_FOR_EACH_SLOW * slowly ? EARNED_BY_A_QUICK_CALL * quickly : 0;
-        return inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slowly > horizon * share + earned;
+        double counted = inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slowly;
+        return gateways > HOLDERS && counted > workOfAHolder * HOLDERS / gateways + earned;
     }
 
     boolean isMostlyOverdue() {

@@ -130,6 +130,19 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aGatewaysShareOfAnObjectsHoldersGrowsWhileItsCallsEndQuickly() {
+        var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
+        controller.noteGateways(viral, 100);
+        for (int calls = 0; calls < 50; calls++) {
+            var call = new Object();
+            assertThat(controller.admit(viral, CPU, call)).isTrue();
+            controller.release(call, true);
+        }
+
+        assertThat(admitted(viral, 50)).isEqualTo(50);
+    }
+
+    @Test
     void aLaggingNodeWhereNothingEndsTakesNoMore() {
         lag = Duration.ofMillis(100);
         admitted(FLOOD, 1000);

@@ -125,16 +125,6 @@ class AdmissionSimulationTest {
         assertThatASurgeQueuesBriefly(NODES, false, 0.35);
     }
 
-    @ParameterizedTest
-    @CsvSource({"12, 100", "100, 40", "100, 100", "600, 100"})
-    void aHotObjectThatSpreadsIsServedInFullFromItsThirdSecond(int nodes, int millis) {
-        cluster = new QueueingModel(nodes, 2, 2);
-        Source hot = source("hot", Kind.HOT_OBJECT, millis, _ -> 0.4);
-        cluster.run(SECONDS, hot);
-
-        assertThat(shareOnTime(2, SECONDS, hot)).isGreaterThan(0.99);
-    }
-
     @Test
     void oneNodeThatSlowsDownTenfoldCostsOnlyItsOwnCapacity() {
         Source load = source("load", Kind.FUNCTION, LIGHT_THUMBNAIL, _ -> 0.8);

@@ -111,7 +111,7 @@ final class QueueingModel {
         int gateway = random.nextInt(nodes.size());
         Node node = nodes.get(gateway);
         node.admission.noteWaitForCore(Duration.ofNanos(node.backlog(false)));
-        if (source.flow().kind() == AdmissionFlow.Kind.HOT_OBJECT) {
+        if (source.hasFewHolders()) {
             node.admission.noteGateways(source.flow(), nodes.size());
         }
         double sentAt = (double) now / 1e9;

@@ -23,8 +23,9 @@ class InvocationAdmissionTest {
     private long now;
     private int sends;
     private Duration ownQueue = Duration.ZERO;
-    private int members = 1;
-    private final ObjectHeat heat = new ObjectHeat(() -> now, () -> members);
+    private static final long CACHE_BYTES = 1 << 20;
+
+    private final ObjectHeat heat = new ObjectHeat(() -> now, () -> 100, CACHE_BYTES);
     private final InvocationAdmission admission = new InvocationAdmission(
             new AdmissionController(2, () -> Duration.ZERO, () -> now),
             _ -> ownQueue,
@@ -89,18 +90,17 @@ class InvocationAdmissionTest {
     void aSurgeOnAHotObjectIsRefusedAndOtherCallsOfItsFunctionAreNot() {
         learn(1);
         heat.noteOpened("photos/viral");
-        heat.noteReported("photos/viral", 400);
+        heat.noteReported("photos/viral", 400, 0);
 
         assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral"))).hasSizeBetween(10, 40);
         assertThat(IntStream.range(0, 10).filter(_ -> admits("photos/any"))).hasSize(10);
     }
 
     @Test
-    void amongManyGatewaysEachTakesOnlyItsShareOfASurge() {
-        members = 100;
+    void amongManyGatewaysEachTakesOnlyItsShareOfASurgeThatCannotSpread() {
         learn(1);
         heat.noteOpened("photos/viral");
-        heat.noteReported("photos/viral", 400);
+        heat.noteReported("photos/viral", 400, CACHE_BYTES + 1);
 
         assertThat(IntStream.range(0, 100).filter(_ -> admits("photos/viral")))
                 .as("no more than any light load gets")

@@ -34,6 +34,7 @@ public final class ObjectHeat {
 
     private final LongSupplier nanoTime;
     private final IntSupplier members;
+    private final long cacheBytes;
     private final Cache<KeyHash, Counts> objects = Caffeine.newBuilder()
             .maximumSize(MAX_OBJECTS)
             .executor(Runnable::run)
@@ -42,14 +43,16 @@ public final class ObjectHeat {
     private record Counts(
             String name, DecayingCount named, DecayingCount opened, DecayingCount served, Report report) {}
 
-    private record Report(double perSecond, long atNanos) {}
+    private record Report(double perSecond, long objectBytes, long atNanos) {}
 
     /** For a node that is alone. */
     public ObjectHeat(LongSupplier nanoTime) {
-        this(nanoTime, () -> 1);
+        this(nanoTime, () -> 1, 0);
     }
 
-    public ObjectHeat(LongSupplier nanoTime, IntSupplier members) {
+    /** @param cacheBytes the size of the largest object of which a node keeps a copy */
+    public ObjectHeat(LongSupplier nanoTime, IntSupplier members, long cacheBytes) {
+        this.cacheBytes = cacheBytes;
         this.members = members;
         this.nanoTime = nanoTime;
     }
@@ -75,8 +78,8 @@ public final class ObjectHeat {
     }
 
     /** Notes the rate that a holder has reported. */
-    public void noteReported(String name, int perSecond) {
-        var report = new Report(perSecond, nanoTime.getAsLong());
+    public void noteReported(String name, int perSecond, long objectBytes) {
+        var report = new Report(perSecond, objectBytes, nanoTime.getAsLong());
         objects.asMap()
                 .computeIfPresent(
                         KeyHash.of(name),
@@ -94,9 +97,12 @@ public final class ObjectHeat {
         return counts == null ? 0 : inCluster(counts, nanoTime.getAsLong());
     }
 
-    /** How many nodes would open the object as often as the whole cluster does, if each were like this one. */
+    /** How many nodes like this one depend on the object's holders alone. It is 1 for an object that other nodes can copy. */
     public double gatewaysOf(KeyHash key) {
-        return Math.min(members.getAsInt(), opensPerSecond(key) / Math.max(1, opensPerSecondHere(key)));
+        Counts counts = objects.getIfPresent(key);
+        return counts == null || counts.report().objectBytes() <= cacheBytes
+                ? 1
+                : Math.min(members.getAsInt(), opensPerSecond(key) / Math.max(1, opensPerSecondHere(key)));
     }
 
     public boolean isHot(KeyHash key) {
@@ -127,6 +133,6 @@ public final class ObjectHeat {
                         new DecayingCount(MEAN_LIFE.dividedBy(NAMING_SPANS_IN_A_SECOND), now),
                         new DecayingCount(MEAN_LIFE, now),
                         new DecayingCount(MEAN_LIFE, now),
-                        new Report(0, now)));
+                        new Report(0, 0, now)));
     }
 }

@@ -86,7 +86,7 @@ class FileCacheTest {
     @Test
     void hearsayAloneDoesNotMakeEveryGatewayTakeACopy() {
         heat.noteOpened("test/1");
-        heat.noteReported("test/1", 400);
+        heat.noteReported("test/1", 400, 0);
         for (int i = 0; i < 6; i++) {
             copies.noteMissed(file(1), 0, SIZE);
         }

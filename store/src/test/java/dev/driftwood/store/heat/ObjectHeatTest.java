@@ -42,7 +42,7 @@ class ObjectHeatTest {
     @Test
     void aNodeThatSeldomOpensAnObjectBelievesItsHoldersForAWhile() {
         heat.noteOpened(CAT);
-        heat.noteReported(CAT, 400);
+        heat.noteReported(CAT, 400, 0);
         now += Duration.ofSeconds(5).toNanos();
 
         assertThat(heat.isHot(KeyHash.of(CAT))).isTrue();
@@ -56,7 +56,7 @@ class ObjectHeatTest {
     void holdersThatCallEverythingHotCannotMakeItRememberEverything() {
         for (int object = 0; object < 100_000; object++) {
             heat.noteOpened("photos/" + object);
-            heat.noteReported("photos/" + object, 100);
+            heat.noteReported("photos/" + object, 100, 0);
         }
 
         assertThat(heat.hotObjects()).hasSizeBetween(1, 10_000);
