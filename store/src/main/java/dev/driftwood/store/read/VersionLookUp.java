@@ -119,7 +119,10 @@ public final class VersionLookUp {
                         ? relays.locate(key, locate, deadline)
                         : shards.locate(key, locate, deadline),
                 deadline);
-        heat.noteReported(name.toString(), located.getLookUpsASecond(), located.getVersion().getSize());
+        heat.noteReported(
+                name.toString(),
+                located.getLookUpsASecond(),
+                located.getVersion().getSize());
         if (located.hasVersion()) {
             remember(new Pin(name, located.getVersion().getNumber()), 0, located);
         }
