@@ -97,6 +97,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private final Set<Attempt> cancelled = new HashSet<>();
     private final ContestedFunctions contested = new ContestedFunctions();
     private final ExcusedAttempts excused = new ExcusedAttempts();
+    private long computingCallSentAt;
 
     SimulatedNode(Simulation world) {
         this.world = world;
@@ -191,7 +192,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     void spend(Duration cpu) {
-        cores.spend(cpu);
+        cores.spend(cpu, computingCallSentAt);
     }
 
     /** For a client or a leader, who leaves it at that if a shard does not answer. */
@@ -498,6 +499,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     private Step compute(Attempt attempt, Supplier<Step> guest) {
+        computingCallSentAt = attempt.journey().sentAtNanos();
         world.compute(this);
         return guest.get();
     }
