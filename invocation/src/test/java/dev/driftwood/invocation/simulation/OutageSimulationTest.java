@@ -50,7 +50,6 @@ class OutageSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls that share keys can be late during an outage", with = "that need no dead shard")
     void callsThatContendForKeysAreOnTimeInEachOutage() {
         contestedOutages().values().forEach(outage -> outage.punctuality().check());
     }
