@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import dev.driftwood.base.load.QueueingModel.Call;
 import dev.driftwood.base.load.QueueingModel.Source;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
