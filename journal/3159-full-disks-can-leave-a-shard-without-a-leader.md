@@ -1,4 +1,4 @@
-# Full disks can leave a shard without a leader (open)
+# Full disks can leave a shard without a leader
 
 > Bug, [replication](areas/replication.md).
 
@@ -12,4 +12,4 @@ The tester's guess is that a full voter cannot save its vote for it, since it dr
 
 **Left to try.** Saving such a vote from the ballast, and no hand-over while the majority is full.
 
-**Test.** `TurnOfRoomyVotersTest.aFullDiskStandsAtLastThoughAllVotersAnswer` is expected to fail. It shows only the rule that keeps them from standing.
+[Entry 3931](3931-a-full-disk-says-why-it-refuses.md) has the fix.

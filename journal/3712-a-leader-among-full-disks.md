@@ -2,7 +2,7 @@
 
 > Bug, [replication](areas/replication.md).
 
-**This was built as d260e3e2, and taken out again.** [The end of this entry](#why-it-was-taken-out) says why.
+**This was built as d260e3e2, and taken out again.** [The end of this entry](#why-it-was-taken-out) says why. [It is back now](3931-a-full-disk-says-why-it-refuses.md).
 
 [Entry 3159](3159-full-disks-can-leave-a-shard-without-a-leader.md) left open why the one voter with room did not take the lead from two full ones.
 
