@@ -99,6 +99,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     private final Set<Attempt> cancelled = new HashSet<>();
     private final ContestedFunctions contested = new ContestedFunctions();
     private final ExcusedAttempts excused = new ExcusedAttempts();
+    private long computingCallSentAt;
 
     SimulatedNode(Simulation world) {
         this.world = world;
@@ -193,7 +194,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     void spend(Duration cpu) {
-        cores.spend(cpu);
+        cores.spend(cpu, computingCallSentAt);
     }
 
     /** For a client or a leader, who leaves it at that if a shard does not answer. */
@@ -514,6 +515,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     private Step compute(Attempt attempt, Supplier<Step> guest) {
+        computingCallSentAt = attempt.journey().sentAtNanos();
         world.compute(this);
         return guest.get();
     }
