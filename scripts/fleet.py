@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import hashlib
 import json
+import math
 import os
 import random
 import signal
@@ -17,12 +18,15 @@ import subprocess
 import threading
 import time
 import urllib.request
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 FIRST_PORT = 7400
 SEEDS = 3
 ABSENCE_SECONDS = 30
+
+Report = Callable[[dict[str, object]], None]
 
 
 @dataclass
@@ -100,12 +104,17 @@ class Fleet:
 
     def churn(self) -> None:
         """Crash 2% of all nodes each minute, from --start for --seconds, and print this machine's faults.jsonl."""
-        victims = random.Random(self.options.start).sample(self.nodes, len(self.nodes))
         interval = 60 / (0.02 * len(self.nodes))
-        for turn, victim in enumerate(victims):
-            if turn * interval < self.options.seconds and victim in self.here:
-                delay = self.options.start + turn * interval - time.time()
-                threading.Timer(delay, self.crash, [victim]).start()
+        self.plan_crashes(self.options.start, self.options.seconds, interval, lambda fault: print(json.dumps(fault), flush=True))
+
+    def plan_crashes(self, start: int, seconds: int, interval: float, report: Report) -> None:
+        victims = random.Random(start).sample(self.nodes, len(self.nodes))
+        for turn in range(math.ceil(seconds / interval)):
+            if (victim := victims[turn % len(victims)]) in self.here:
+                self.plan_crash(victim, start + turn * interval, ABSENCE_SECONDS, report)
+
+    def plan_crash(self, node: Node, second: float, absence: float, report: Report) -> None:
+        threading.Timer(second - time.time(), lambda: report(self.crash(node, absence))).start()
 
     def watch(self) -> None:
         """Print what each node here, and the whole machine, has used: every 5 s for --seconds, as CSV."""
@@ -138,12 +147,12 @@ class Fleet:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             time.sleep(0.5)
 
-    def crash(self, node: Node) -> None:
+    def crash(self, node: Node, absence: float) -> dict[str, object]:
         began = time.time()
         self.end(node)
-        time.sleep(ABSENCE_SECONDS)
+        time.sleep(absence)
         self.await_ready(node, self.launch(node))
-        print(json.dumps({"start": began, "end": time.time(), "kind": "kill", "nodes": [node.name]}), flush=True)
+        return {"start": began, "end": time.time(), "kind": "kill", "nodes": [node.name]}
 
     def launch(self, node: Node) -> subprocess.Popen[bytes]:
         settings = {

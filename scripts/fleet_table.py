@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""fleet_table.py FOLDER: says in Markdown where the time went, from the summaries that fleet_trial.py collected under that folder."""
+"""fleet_table.py FOLDER: says in Markdown where the time went, from the summaries that fleet_trial.py left in that folder.
+
+If the trial recorded a history, it also writes each client's part and faults.jsonl there, for `driftwood load merge`.
+"""
 
 import json
 import lzma
@@ -18,6 +21,7 @@ PHASES = "admission arrival look_up placement shipping queue disk pull compute t
 PLATFORM = ["virtual", "transport", "http", "disk", "raft", "rocksdb", "other"]
 WARM_JIT_SHARE = 0.02
 OVERLAP_MS = 100
+WINDOW_SECONDS = 10
 
 
 def at(values: Iterable[float], share: float) -> float:
@@ -86,6 +90,7 @@ class Machine:
         self.stages: dict[str, float] = {note["stage"]: note["second"] for note in notes if "stage" in note}
         self.facts: dict[str, Any] = {key: note[key] for note in notes for key in ("hardware", "plan") if key in note}
         self.samples: dict[int, dict[str, float]] = {int(note["sampled"]) // 5 * 5: note["used"] for note in notes if "used" in note}
+        self.faults: list[dict[str, Any]] = [note["fault"] for note in notes if "fault" in note]
         self.cores: int = self.facts["hardware"]["cores"]
         self.native_ms: float = self.facts["hardware"]["native_ms"]
 
@@ -130,6 +135,8 @@ class Report:
         self.servers = [machine for machine in machines if not machine.summary["is_client"]]
         if not self.clients or not self.servers or "plan" not in machines[0].facts:
             raise SystemExit(f"{folder} lacks the summaries of a trial whose load began")
+        self.folder = folder
+        self.faults = sorted((fault for server in self.servers for fault in server.faults), key=lambda fault: float(fault["start"]))
         self.plan = machines[0].facts["plan"]
         self.cores = sum(server.cores for server in self.servers)
         self.steps: list[Step] = []
@@ -147,8 +154,8 @@ class Report:
                         calls[name].machines[server.index] += tenths / 10 * (phase != "outcome")
         self.calls = [call for name, call in calls.items() if zlib.crc32(name.encode()) % self.one_in == 0]
 
-    def endings(self, start: int, end: int) -> Counter[str]:
-        seconds = [client.summary["endings"].get(str(second), {}) for client in self.clients for second in range(start, end)]
+    def endings(self, start: int, end: int, load: str = "endings") -> Counter[str]:
+        seconds = [client.summary[load].get(str(second), {}) for client in self.clients for second in range(start, end)]
         return sum(map(Counter[str], seconds), Counter())
 
     @cache
@@ -156,8 +163,9 @@ class Report:
         return sorted((call for call in self.calls if step.start <= call.due / 1000 < step.end and call.succeeded), key=lambda c: c.took)
 
     def hardware(self) -> None:
-        results = [result for client in self.clients for result in client.summary["results"]]
-        print(f"{len(self.servers)} machines with {self.cores:,} cores, and {len(self.clients)} clients, of which {len(results)} finished.")
+        results = [result for client in self.clients for result in client.summary["results"].values()]
+        finished = sum("load" in client.summary["results"] for client in self.clients)
+        print(f"{len(self.servers)} machines with {self.cores:,} cores, and {len(self.clients)} clients, of which {finished} finished.")
         print(f"The native limit is {self.plan['limit']:,.0f} a second, or {self.plan['limit'] / self.cores:.1f} a core.")
         print(f"Outputs read back: {sum(r['read_back'] for r in results):,}. Wrong: {sum(r['wrong'] for r in results):,}.")
         print(f"Single calls are one in {self.one_in}.", dict(Counter(server.facts["hardware"]["processor"] for server in self.servers)))
@@ -171,11 +179,30 @@ class Report:
         for step in self.steps:
             endings, waits = self.endings(step.start, step.end), [call.took for call in self.successes(step)]
             due, on_time = max(1, endings.total()), endings.pop("on time", 0)
-            rows.append([step, step.seconds, 100 * step.rate / self.plan["limit"], f"{on_time / step.seconds / self.cores:.2f}",
+            rows.append([step, step.seconds, 100 * step.rate / self.plan["whole"], f"{on_time / step.seconds / self.cores:.2f}",
                          f"{100 * on_time / due:.2f}%", at(waits, .5), at(waits, .99), dict(endings.most_common(4)) or ""])
-        table("The steps", ["Offered", "s", "% of limit", "On time, a core", "On time", "p50 ms", "p99 ms", "Others"], rows)
-        windows = [self.endings(second, second + 5) for second in range(self.steps[0].start, self.steps[-1].end, 5)]
-        print("\nOn time in each 5 s, %:", " ".join(f"{100 * window['on time'] / max(1, window.total()):.1f}" for window in windows))
+        heading = ["Offered", "s", f"% of {self.plan['whole']:,.0f}", "On time, a core", "On time", "p50 ms", "p99 ms", "Others"]
+        table("The steps", heading, rows)
+
+    def windows(self) -> None:
+        rows = []
+        for start in range(self.steps[0].start, self.steps[-1].end, WINDOW_SECONDS):
+            end = start + WINDOW_SECONDS
+            endings, viral = self.endings(start, end), self.endings(start, end, "viral")
+            due, on_time = endings.total(), endings.pop("on time", 0)
+            down = [node for fault in self.faults if fault["start"] < end and fault["end"] > start for node in fault["nodes"]]
+            rows.append([start - self.steps[0].start, due / WINDOW_SECONDS, f"{100 * on_time / max(1, due):.2f}%",
+                         dict(endings.most_common(3)) or "", " ".join(down) if len(down) < 4 else f"{len(down)} nodes",
+                         f"{viral['on time']:,} of {viral.total():,}" if viral else ""])
+        table(f"Each {WINDOW_SECONDS} s", ["From", "Offered", "On time", "Others", "Down", "Viral calls on time"], rows)
+
+    def unpack_history(self) -> None:
+        for client in filter(lambda client: client.summary["history"], self.clients):
+            part = self.folder / f"part{client.index}"
+            part.mkdir(exist_ok=True)
+            (part / "history.jsonl").write_text(client.summary["history"])
+            (part / "results.json").write_text(json.dumps(client.summary["results"].get("load")))
+            (self.folder / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in self.faults))
 
     def stages(self) -> None:
         began = min(server.stages["began"] for server in self.servers)
@@ -236,7 +263,7 @@ class Report:
         count, computed = sum(map(len, calls.values())), sum(call.computed for some in calls.values() for call in some)
         table(f"The jobs, at {step}", ["", "% of calls", "Native ms", "On a core, ms", "% of that time", "p50 ms", "p99 ms"], [
             [job, 100 * len(some) / count, fmean(call.native for call in some), fmean(call.computed for call in some),
-             100 * sum(call.computed for call in some) / computed, *(at((call.took for call in some), share) for share in (.5, .99))]
+             100 * sum(call.computed for call in some) / (computed or 1), *(at((call.took for call in some), share) for share in (.5, .99))]
             for job, some in sorted(calls.items())])
 
     def slowest(self, step: Step) -> None:
@@ -261,6 +288,7 @@ class Report:
     def write(self) -> None:
         self.hardware()
         self.staircase()
+        self.windows()
         self.stages()
         self.by_step("The typical call (40th to 60th percentile), mean ms", lambda step: self.calls_between(step, .4, .6))
         self.by_step("The slowest 1% of successes, mean ms", lambda step: self.calls_between(step, .99, 1))
@@ -270,6 +298,7 @@ class Report:
         self.jobs(self.steps[len(self.steps) // 3])
         for step in self.steps:
             self.slowest(step)
+        self.unpack_history()
 
 
 if __name__ == "__main__":

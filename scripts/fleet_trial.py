@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""Runs one machine's share of a whole trial, unattended: see docs/capacity.md. fleet_table.py reads what it leaves.
+"""Runs one machine's share of a trial, unattended: see docs/capacity.md. fleet_table.py reads what it leaves.
 
-The machines measure their limits, found a cluster, store an album's copies, and take a load in steps. They agree on its start
-through that cluster. Give each the same arguments but for --machine, which counts the hosts and then the clients.
+The machines found a cluster unless its nodes are running, measure their limits, store the objects, and take a load in steps. They
+agree through that cluster, whose nodes go on running afterwards. Give each the same arguments but for --machine, which counts the
+hosts and then the clients. Faults are timed in seconds from the load's start.
 """
 
 import argparse
 import contextlib
 import json
-import lzma
 import os
 import re
 import resource
@@ -19,25 +19,20 @@ import sys
 import threading
 import time
 import urllib.request
-import zlib
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
-from datetime import datetime
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import fleet
+import fleet_summary
 import machine
+from fleet_summary import SAMPLE_SECONDS
 
-SAMPLE_SECONDS = 5
 PATIENCE_SECONDS = 90
-LEAD_SECONDS = 8
-DRAIN_SECONDS = 10
-MOST_LOG_LINES = 60
-METRICS = re.compile(
-    r"^driftwood_((?:refusals|effects|function_cpu|function_backlog|lag_seconds|store_pulled|store_read_bytes|continuation_shipped"
-    r"|consensus_(?:terms|commit|batch)|transport_(?:connections|requests)|modules_fallback|shards_unreachable)\S*) (\S+)$", re.M)
-PHASES = re.compile(r"^(\S+) DEBUG PhaseTimes.*?: (send|attempt|task) (\S+) (.*)")
+LEAD_SECONDS = 6
+ON_TIME_SHARE = 0.99
+VIRAL_OBJECT = ["--seed", 2, "--objects", 1]
+METRICS = re.compile(r"^driftwood_(\S+) (\S+)$", re.M)
 
 
 class Trial:
@@ -47,10 +42,13 @@ class Trial:
         self.hosts = options.hosts.split(",")
         self.door = self.fleet.nodes[options.machine * options.each % len(self.fleet.nodes)]
         self.trust = ssl.create_default_context(cafile=options.certs / "ca.pem") if options.certs else None
-        self.album = ["--album", options.album, "--objects", options.objects * len(self.fleet.nodes)]
+        self.objects = [*(["--album", options.album] if options.album else []), "--objects", options.objects * len(self.fleet.nodes)]
+        self.folder: Path = options.dir / f"trial-{options.name}"
+        self.cluster = self.folder / "cluster.json"
+        self.logs = [options.dir / f"{node.name}.log" for node in self.fleet.here]
 
     def note(self, **facts: object) -> None:
-        with open(self.options.dir / "notes.jsonl", "a") as file:
+        with open(self.folder / "notes.jsonl", "a") as file:
             file.write(json.dumps(facts) + "\n")
 
     def reached(self, stage: str) -> None:
@@ -62,8 +60,7 @@ class Trial:
         with urllib.request.urlopen(request, timeout=4, context=self.trust) as reply:
             return str(reply.read().decode())
 
-    def insist(self, method: str, key: str, body: str = "", patience: float = 3 * PATIENCE_SECONDS) -> str:
-        deadline = time.time() + patience
+    def insist(self, method: str, key: str, body: str, deadline: float) -> str:
         while True:
             try:
                 return self.request(method, f"/load/trial/{key}", body)
@@ -72,71 +69,128 @@ class Trial:
                     raise
                 time.sleep(0.5)
 
-    def load(self, *arguments: object, patience: float = PATIENCE_SECONDS) -> str:
+    def tell(self, key: object, value: object) -> None:
+        self.insist("PUT", f"{self.options.name}/{key}", json.dumps(value), time.time() + PATIENCE_SECONDS)
+
+    def hear(self, trial: str, keys: list[str], patience: float = PATIENCE_SECONDS) -> list[Any]:
+        """Leaves out what has not been told in time."""
+        deadline, heard = time.time() + patience, []
+        for key in keys:
+            with contextlib.suppress(OSError):
+                heard.append(json.loads(self.insist("GET", f"{trial}/{key}", "", deadline)))
+        return heard
+
+    def load(self, *arguments: object, patience: float = PATIENCE_SECONDS, niceness: int = 0) -> str:
         store = f"-Djavax.net.ssl.trustStore={self.options.certs}/trust.p12 -Djavax.net.ssl.trustStorePassword=public"
-        command = map(str, [self.options.release / "bin/driftwood", "load", *arguments])
+        program = (self.options.client_release or self.options.release) / "bin/driftwood"
+        command = map(str, ["nice", "-n", niceness, program, "load", *arguments])
         trust = {"JAVA_TOOL_OPTIONS": store} if self.options.certs else {}
         return subprocess.run(list(command), env=os.environ | trust, stdout=subprocess.PIPE, text=True, timeout=patience, check=True).stdout
 
     def run(self) -> None:
-        """Does everything. The nodes go on running afterwards."""
+        """Leaves a summary even if the trial breaks off."""
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        self.folder.mkdir(parents=True)
+        self.note(log_bytes={log.name: log.stat().st_size for log in self.logs if log.exists()})
+        self.cluster.write_text(self.fleet.description())
+        try:
+            plan = self.prepare()
+            seconds = sum(length for _, length in plan["steps"])
+            if self.fleet.here:
+                self.plan_faults(plan["start"])
+                time.sleep(max(0, plan["start"] + seconds - time.time()))
+            else:
+                self.send(plan, seconds)
+            self.scores_of(self.options.name)
+            self.reached("ended")
+        finally:
+            packed = fleet_summary.pack(self.options.machine, self.folder, self.logs, 1024 * self.options.most_kib)
+            (self.options.out / self.options.name).mkdir(parents=True, exist_ok=True)
+            (self.options.out / self.options.name / f"machine{self.options.machine}.json.xz").write_bytes(packed)
+
+    def prepare(self) -> Any:
         # A cluster that never forms must not keep its machines waiting.
-        signal.alarm(3 * PATIENCE_SECONDS)
+        signal.signal(signal.SIGALRM, lambda *_: sys.exit(f"machine {self.options.machine}: the trial was not ready in time"))
+        signal.alarm(self.options.ready_within)
         self.reached("began")
         limit = self.probe()
         self.reached("probed")
         threading.Thread(target=self.sample, daemon=True).start()
-        cluster = self.options.dir / "cluster.json"
-        cluster.write_text(self.fleet.description())
         if self.fleet.here:
-            if self.options.machine == 0:
-                threading.Thread(target=self.fleet.init, daemon=True).start()
-            self.fleet.start()
+            if not any(map(self.fleet.is_running, self.fleet.here)):
+                if self.options.machine == 0:
+                    threading.Thread(target=self.fleet.init, daemon=True).start()
+                self.fleet.start()
             self.reached("started")
-            self.load("stock", cluster, *self.album, "--at-once", 4, "--part", f"{self.options.machine}/{len(self.hosts)}")
+            if not self.options.after:
+                self.load("stock", self.cluster, *self.objects, "--at-once", 4, "--part", f"{self.options.machine}/{len(self.hosts)}")
+            if self.options.viral and self.options.machine == 0:
+                self.load("stock", self.cluster, *VIRAL_OBJECT)
             self.reached("stocked")
-            self.insist("PUT", str(self.options.machine), str(limit))
+            self.tell(self.options.machine, limit)
         if self.options.machine == 0:
-            self.insist("PUT", "plan", json.dumps(self.plan()))
-        plan = json.loads(self.insist("GET", "plan"))
+            self.tell("plan", self.plan())
+        [plan] = self.hear(self.options.name, ["plan"], self.options.ready_within + 1)
         signal.alarm(0)
         self.note(plan=plan)
-        seconds = sum(length for _, length in plan["steps"])
-        if self.fleet.here:
-            self.options.seconds = self.options.churn
-            self.options.start = plan["start"] + seconds - self.options.churn
-            self.fleet.churn()
-            time.sleep(plan["start"] + seconds + DRAIN_SECONDS - time.time())
-        else:
-            steps = ",".join(f"{rate}x{length}" for rate, length in plan["steps"])
-            part = f"{self.options.machine - len(self.hosts)}/{self.options.clients}"
-            print(self.load("run", cluster, self.options.dir / "load", *self.album, "--part", part, "--start", plan["start"],
-                            "--steps", steps, "--read-back", self.options.read_back, patience=seconds + PATIENCE_SECONDS))
-        self.reached("ended")
+        return plan
 
     def probe(self) -> float:
-        """Returns how many requests of the mix this machine does in a second with native codecs and nothing else."""
-        network = 0.0
-        if self.fleet.here:
-            port = self.options.port + 2 * self.options.each
-            machine.discard_one_stream(self.hosts[self.options.machine], port)
-            network = machine.network_mib_a_second(self.hosts[(self.options.machine + 1) % len(self.hosts)], port, 10)
-        disk = machine.disk_mib_a_second(self.options.dir)
-        native_ms = float(self.load("time", self.options.album, "--checkout", self.options.checkout))
-        cores = len(os.sched_getaffinity(0))
-        self.note(hardware={"processor": machine.processor(), "cores": cores, "native_ms": native_ms, "disk": disk, "network": network})
-        return 1000 * cores / native_ms
+        """Returns how many requests of the mix this machine does in a second with native codecs and nothing else, or 0 without an album."""
+        if self.options.after:
+            notes = fleet_summary.read_json_lines(self.options.dir / f"trial-{self.options.after}/notes.jsonl")
+            hardware = next(note["hardware"] for note in notes if "hardware" in note)
+        else:
+            hardware = {"processor": machine.processor(), "cores": len(os.sched_getaffinity(0)), "network": 0, "native_ms": 0}
+            if self.fleet.here:
+                port = self.options.port + 2 * self.options.each
+                machine.discard_one_stream(self.hosts[self.options.machine], port)
+                hardware["network"] = machine.network_mib_a_second(self.hosts[(self.options.machine + 1) % len(self.hosts)], port, 10)
+            hardware["disk"] = machine.disk_mib_a_second(self.folder)
+            if self.options.album:
+                hardware["native_ms"] = float(self.load("time", self.options.album, "--checkout", self.options.checkout))
+        self.note(hardware=hardware)
+        return float(hardware["native_ms"] and 1000 * hardware["cores"] / hardware["native_ms"])
 
     def plan(self) -> dict[str, object]:
         """It goes ahead without machines that have not stored their share in time. Calls for their objects then count as wrong."""
-        deadline, limits = time.time() + PATIENCE_SECONDS, []
-        for index in range(len(self.hosts)):
-            with contextlib.suppress(OSError):
-                limits.append(float(self.insist("GET", str(index), patience=deadline - time.time())))
+        limits = self.hear(self.options.name, [str(index) for index in range(len(self.hosts))])
         limit = sum(limits) / len(limits) * len(self.hosts)
+        whole = self.options.rate or (goodput(self.scores_of(self.options.after)) if self.options.after else limit)
         start = int(time.time() + LEAD_SECONDS) // SAMPLE_SECONDS * SAMPLE_SECONDS + SAMPLE_SECONDS
-        return {"start": start, "limit": limit, "steps": [(round(limit * share / 100), length) for share, length in self.options.steps]}
+        steps = [(max(1, round(whole * share / 100)), length) for share, length in self.options.steps]
+        return {"start": start, "limit": limit, "whole": whole, "steps": steps}
+
+    def plan_faults(self, start: int) -> None:
+        def report(fault: dict[str, object]) -> None:
+            self.note(fault=fault)
+
+        if self.options.crashes:
+            first, seconds, interval = self.options.crashes
+            self.fleet.plan_crashes(start + first, seconds, interval, report)
+        for node in self.fleet.here if self.options.restart_all else []:
+            self.fleet.plan_crash(node, start + self.options.restart_all, 1, report)
+
+    def send(self, plan: Any, seconds: int) -> None:
+        index = self.options.machine - len(self.hosts)
+        common = ["--part", f"{index}/{self.options.clients}", "--read-back", self.options.read_back]
+        patience = seconds + 2 * PATIENCE_SECONDS
+        if self.options.viral:
+            first, length, rate = self.options.viral
+            # A trickle opens its connections and warms its code, and it yields to the load that is judged. Ids have the start in them.
+            steps = ["--start", plan["start"] + 1, "--steps", f"{max(1, rate // 50)}x{max(1, first - 1)},{rate}x{length}"]
+            arguments = ["run", self.cluster, self.folder / "viral", *VIRAL_OBJECT, *common, *steps]
+            threading.Thread(target=lambda: self.load(*arguments, patience=patience, niceness=10)).start()
+        steps = ["--start", plan["start"], "--steps", ",".join(f"{rate}x{length}" for rate, length in plan["steps"])]
+        try:
+            print(self.load("run", self.cluster, self.folder / "load", *self.objects, *common, *steps, "--record", self.options.record,
+                            patience=patience))
+        finally:
+            results = [json.loads(path.read_text()) for path in self.folder.glob("load/results.json")]
+            self.tell(f"client-{index}", [[score["step"]["per_second"], score["endings"]] for part in results for score in part["scores"]])
+
+    def scores_of(self, trial: str) -> list[Any]:
+        return self.hear(trial, [f"client-{index}" for index in range(self.options.clients)])
 
     def sample(self) -> None:
         programs, threads = machine.Tasks(), machine.Tasks()
@@ -150,64 +204,12 @@ class Trial:
                 used |= {name: round(float(value), 3) for name, value in metrics if float(value) and not re.search("_bucket|_max", name)}
             self.note(sampled=round(second, 2), used=used)
 
-    def collect(self) -> None:
-        """Writes a summary of at most --most-kib to --out, even if the run broke off. It keeps as many single calls as fit."""
-        summary: dict[str, Any] = {"machine": self.options.machine, "is_client": not self.fleet.here}
-        summary["notes"] = list(read_json_lines(self.options.dir / "notes.jsonl"))
-        summary["results"] = [json.loads(path.read_text()) for path in self.options.dir.glob("load/results.json")]
-        rows = self.read_logs(summary) if self.fleet.here else self.read_calls(summary)
-        room = 1024 * self.options.most_kib
-        # The choice is by a hash of the id, so every machine keeps those calls that the fullest one keeps.
-        one_in = 1 << (len(rows) * 12 // room).bit_length()
-        while True:
-            kept = [row for row in rows if zlib.crc32(row[0].encode()) % one_in == 0]
-            packed = lzma.compress(json.dumps(summary | {"one_in": one_in, "rows": kept}).encode(), preset=2)
-            if len(packed) <= room or not kept:
-                (self.options.out / f"machine{self.options.machine}.json.xz").write_bytes(packed)
-                return
-            one_in *= 2
 
-    def read_logs(self, summary: dict[str, Any]) -> list[list[Any]]:
-        """A row is an id, a kind, and its phases in tenths of a millisecond."""
-        rows = []
-        totals: dict[int, Counter[str]] = defaultdict(Counter)
-        messages: dict[str, list[Any]] = {}
-        for path in self.options.dir.glob("s*.log"):
-            for line in path.read_text(errors="replace").splitlines():
-                if found := PHASES.match(line):
-                    second, kind, name, text = found.groups()
-                    phases = {phase: round(int(micros) / 100) for phase, micros in re.findall(r"(\w+)=(\d+)", text)}
-                    rows.append([short(name), kind, {phase: took for phase, took in phases.items() if took}])
-                    summary["last_call"] = datetime.fromisoformat(second).timestamp()
-                    totals[int(summary["last_call"]) // SAMPLE_SECONDS * SAMPLE_SECONDS].update(phases | {kind: 1})
-                else:
-                    messages.setdefault(re.sub(r"\[.*?\]|\w*\d\w*", "#", line)[:100], [0, line[:300]])[0] += 1
-        summary |= {"phases": totals, "messages": sorted(messages.values(), reverse=True)[:MOST_LOG_LINES]}
-        return rows
-
-    def read_calls(self, summary: dict[str, Any]) -> list[list[Any]]:
-        """A row is an id, when it was due, its ending, function and source, and its lag, wait and native CPU in milliseconds."""
-        rows = []
-        endings: dict[int, Counter[str]] = defaultdict(Counter)
-        for call in read_json_lines(self.options.dir / "load/calls.jsonl"):
-            endings[call["due_millis"] // 1000][call["ending"]] += 1
-            source = json.loads(call["arguments"])["source"].split("/", 2)[-1]
-            times = [round(call[f"{name}_micros"] / 1000) for name in ("lag", "took", "native")]
-            rows.append([short(call["id"]), call["due_millis"], call["ending"], call["function"], source, *times])
-        summary["endings"] = endings
-        return rows
-
-
-def short(invocation: str) -> str:
-    """The client and the number, without the load's start and the routing suffix."""
-    return invocation.partition("-")[2].partition("@")[0]
-
-
-def read_json_lines(path: Path) -> Iterator[Any]:
-    """A last line that is not whole is left out."""
-    if path.exists():
-        with open(path) as file:
-            yield from (json.loads(line) for line in file if line.endswith("\n"))
+def goodput(clients: list[list[tuple[int, dict[str, int]]]]) -> int:
+    """The highest rate that was on time, or else the lowest of all. Each client has a rate and its endings for each step."""
+    steps = [(step[0][0], [endings for _, endings in step]) for step in zip(*filter(None, clients))]
+    held = [rate for rate, parts in steps if sum(p.get("on time", 0) for p in parts) >= ON_TIME_SHARE * sum(sum(p.values()) for p in parts)]
+    return max(held, default=min(rate for rate, _ in steps))
 
 
 def parse_steps(text: str) -> list[tuple[float, int]]:
@@ -217,26 +219,43 @@ def parse_steps(text: str) -> list[tuple[float, int]]:
     return steps
 
 
+def numbers(count: int) -> Callable[[str], list[int]]:
+    def parse(text: str) -> list[int]:
+        if not re.fullmatch(",".join([r"[1-9]\d*"] * count), text):
+            raise argparse.ArgumentTypeError(f"it takes {count} positive whole numbers, with commas between")
+        return [int(number) for number in text.split(",")]
+
+    return parse
+
+
 def main() -> None:
-    actions: dict[str, Callable[[Trial], None]] = {"run": Trial.run, "collect": Trial.collect}
-    parser = argparse.ArgumentParser(description=__doc__, epilog=" ".join(f"{name}: {do.__doc__}" for name, do in actions.items()))
-    parser.add_argument("action", choices=actions)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", help="of this trial, and new for the cluster")
     fleet.add_options(parser)
     parser.add_argument("--clients", type=int, default=1, help="machines that send the load")
-    parser.add_argument("--album", type=Path, required=True, help="what `driftwood load album` made, on every machine")
-    parser.add_argument("--checkout", type=Path, required=True, help="a folder that has the album's build/native")
+    parser.add_argument("--client-release", type=Path, help="sends the load; default: the nodes' own")
+    parser.add_argument("--album", type=Path, help="what `driftwood load album` made, on every machine; default: small calls")
+    parser.add_argument("--checkout", type=Path, default=Path("."), help="a folder that has the album's build/native")
     parser.add_argument("--objects", type=int, default=40, help="for each node")
     parser.add_argument("--steps", type=parse_steps, required=True, metavar="PERCENTxSECONDS,...", help="of the native limit")
-    parser.add_argument("--churn", type=int, default=0, metavar="SECONDS", help="crash nodes during so much of the load's end")
+    parser.add_argument("--after", metavar="NAME", help="use that earlier trial's objects, and take the steps of its goodput")
+    parser.add_argument("--rate", type=int, help="take the steps of so many calls a second")
+    parser.add_argument("--crashes", type=numbers(3), metavar="FROM,FOR,EVERY", help="kill a node, and start it 30 s later")
+    parser.add_argument("--viral", type=numbers(3), metavar="FROM,FOR,RATE", help="add small calls for one object")
+    parser.add_argument("--restart-all", type=int, metavar="AT", help="kill every node, and start it at once")
     parser.add_argument("--read-back", type=float, default=0.01, metavar="SHARE")
-    parser.add_argument("--out", type=Path, default=Path("."))
-    parser.add_argument("--most-kib", type=int, default=2000)
+    parser.add_argument("--record", type=float, default=0, metavar="SHARE", help="of calls to keep in a history")
+    parser.add_argument("--ready-within", type=int, default=180, metavar="SECONDS", help="give up if the load has no start by then")
+    parser.add_argument("--out", type=Path, default=Path("."), help="gets a folder of the trial's name")
+    parser.add_argument("--most-kib", type=int, default=2000, help="for single calls in this machine's summary")
     options = parser.parse_args()
     if options.machine is None:
         parser.error("--machine is required")
-    options.set = ["reuse=off", "log.phases=on", *options.set]
+    if not (options.album or options.rate or options.after):
+        parser.error("small calls have no native limit, so give --rate")
+    options.set = ["reuse=off", *options.set]
     try:
-        actions[options.action](Trial(options))
+        Trial(options).run()
     except (OSError, subprocess.SubprocessError) as failure:
         sys.exit(f"machine {options.machine}: {failure} {getattr(failure, 'stdout', None) or ''}")
 

@@ -87,6 +87,9 @@ public final class LoadCommand {
                 description = "Take the outputs of that built checkout's functions.")
         Optional<Path> checkout = Optional.empty();
 
+        @Option(names = "--intermediates", description = "Take the outputs of nodes that have that setting on.")
+        boolean hasIntermediates;
+
         @Override
         public void run() {
             MixSpec traffic = switch (mix) {
@@ -97,7 +100,8 @@ public final class LoadCommand {
             };
             var objects = new CorpusSpec(
                     seed, photos, CorpusSpec.REFERENCE_MEDIAN_BYTES, CorpusSpec.REFERENCE_SIGMA, traffic.profile());
-            Album.make(dir, objects, traffic, checkout.map(Path::toAbsolutePath).orElseGet(Checkout::root));
+            Path built = checkout.map(Path::toAbsolutePath).orElseGet(Checkout::root);
+            Album.make(dir, objects, traffic, built, hasIntermediates);
         }
     }
 

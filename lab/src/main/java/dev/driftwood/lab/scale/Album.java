@@ -52,10 +52,14 @@ public final class Album implements Catalogue {
         copies = Math.ceilDiv(objects, corpus.objects().size());
     }
 
-    /** @param checkout whose functions the cluster will have. It must have been built, natively too */
-    public static void make(Path folder, CorpusSpec objects, MixSpec traffic, Path checkout) {
+    /**
+     * @param checkout whose functions the cluster will have. It must have been built, natively too
+     * @param hasIntermediates whether the cluster will make small pictures of photos' intermediates
+     */
+    public static void make(Path folder, CorpusSpec objects, MixSpec traffic, Path checkout, boolean hasIntermediates) {
         Corpus corpus = Corpus.kept(objects, folder.toAbsolutePath());
-        var references = new References(corpus, checkout);
+        var direct = new References(corpus, checkout);
+        References references = hasIntermediates ? direct.withReuse() : direct;
         List<Output> outputs = Parallel.map(
                 new Mix(corpus, traffic).shares().keySet(), Runtime.getRuntime().availableProcessors(), job -> {
                     byte[] output =
