@@ -201,6 +201,8 @@ class Fleet:
     def end(self, node: Node) -> None:
         if self.is_running(node):
             os.kill(self.pid(node), signal.SIGKILL)
+        while self.is_running(node):
+            time.sleep(0.1)
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:

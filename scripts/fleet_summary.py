@@ -18,7 +18,7 @@ PHASES = re.compile(r"^(\S+) DEBUG PhaseTimes.*?: (send|attempt|task) (\S+) (.*)
 
 
 def pack(machine: int, folder: Path, logs: list[Path], room: int) -> bytes:
-    """Keeps as many single calls as fit. A client has no logs. Its history is kept whole, whatever the room."""
+    """Keeps as many single calls as fit, and all of a history. A client has no logs. Of a call's arguments it keeps the source."""
     notes = list(read_json_lines(folder / "notes.jsonl"))
     summary: dict[str, Any] = {"machine": machine, "is_client": not logs, "notes": notes}
     summary["results"] = {path.parent.name: json.loads(path.read_text()) for path in folder.glob("*/results.json")}
@@ -27,6 +27,8 @@ def pack(machine: int, folder: Path, logs: list[Path], room: int) -> bytes:
     # The choice is by a hash of the id, so every machine keeps those calls that the fullest one keeps.
     one_in = 1 << (len(rows) * BYTES_FOR_A_ROW // room).bit_length()
     kept = [row for row in rows if zlib.crc32(row[0].encode()) % one_in == 0]
+    for row in [] if logs else kept:
+        row[4] = json.loads(row[4])["source"].split("/", 2)[-1]
     return lzma.compress(json.dumps(summary | {"one_in": one_in, "rows": kept, "history": history}).encode(), preset=2)
 
 
@@ -52,16 +54,15 @@ def read_logs(logs: list[Path], earlier_bytes: dict[str, int], summary: dict[str
 
 
 def read_calls(folder: Path, summary: dict[str, Any]) -> list[list[Any]]:
-    """A row is an id, when it was due, its ending, function and source, and its lag, wait and native CPU in milliseconds."""
+    """A row is an id, when it was due, its ending, function and arguments, and its lag, wait and native CPU in milliseconds."""
     rows = []
     summary |= {"endings": defaultdict(Counter), "viral": defaultdict(Counter)}
     for call in read_json_lines(folder / "viral/calls.jsonl"):
         summary["viral"][call["due_millis"] // 1000][call["ending"]] += 1
     for call in read_json_lines(folder / "load/calls.jsonl"):
         summary["endings"][call["due_millis"] // 1000][call["ending"]] += 1
-        source = json.loads(call["arguments"])["source"].split("/", 2)[-1]
         times = [round(call[f"{name}_micros"] / 1000) for name in ("lag", "took", "native")]
-        rows.append([short(call["id"]), call["due_millis"], call["ending"], call["function"], source, *times])
+        rows.append([short(call["id"]), call["due_millis"], call["ending"], call["function"], call["arguments"], *times])
     return rows
 
 

@@ -169,7 +169,7 @@ class Trial:
             first, seconds, interval = self.options.crashes
             self.fleet.plan_crashes(start + first, seconds, interval, report)
         for node in self.fleet.here if self.options.restart_all else []:
-            self.fleet.plan_crash(node, start + self.options.restart_all, 1, report)
+            self.fleet.plan_crash(node, start + self.options.restart_all, 2, report)
 
     def send(self, plan: Any, seconds: int) -> None:
         index = self.options.machine - len(self.hosts)
