@@ -208,7 +208,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 .register(meters);
         new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
-        transport.mentionDiskLoad(shelf.disks()::load);
+        transport.mentionDiskLoad(this::diskLoad);
         refusedReads = StoreCounter.REFUSED_READS.in(meters);
         Gauge.builder(
                         "driftwood.store.disk.wait",
@@ -437,7 +437,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public DiskLoad diskLoad() {
-        return readers.shelf().disks().load();
+        return readers.disks().here(readers.shelf().disks());
     }
 
     @Override
