@@ -108,7 +108,7 @@ class Fleet:
         self.plan_crashes(self.options.start, self.options.seconds, interval, lambda fault: print(json.dumps(fault), flush=True))
 
     def plan_crashes(self, start: int, seconds: int, interval: float, report: Report) -> None:
-        victims = random.Random(start).sample(self.nodes, len(self.nodes))
+        victims = random.Random(self.secret("victims")).sample(self.nodes, len(self.nodes))
         for turn in range(math.ceil(seconds / interval)):
             if (victim := victims[turn % len(victims)]) in self.here:
                 self.plan_crash(victim, start + turn * interval, ABSENCE_SECONDS, report)
