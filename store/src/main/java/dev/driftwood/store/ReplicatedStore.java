@@ -208,7 +208,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 .register(meters);
         new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
-        transport.mentionDiskLoad(this::diskLoad);
+        transport.mentionDiskLoad(shelf.disks()::load);
         refusedReads = StoreCounter.REFUSED_READS.in(meters);
         Gauge.builder(
                         "driftwood.store.disk.wait",
@@ -437,7 +437,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public DiskLoad diskLoad() {
-        return readers.disks().here(readers.shelf().disks());
+        return readers.shelf().disks().load();
     }
 
     @Override

@@ -42,11 +42,6 @@ public record DiskLoad(Duration backlog, double nanosPerByte) {
         return timeFor(TYPICAL_READ_BYTES);
     }
 
-    /** The same queue, at a disk that needs no less than this for a typical object. */
-    public DiskLoad takingAtLeast(Duration typical) {
-        return new DiskLoad(backlog, Math.max(nanosPerByte, (double) typical.toNanos() / TYPICAL_READ_BYTES));
-    }
-
     /** What to assume once this figure is so many nanoseconds old. */
     public DiskLoad after(long ageNanos) {
         return new DiskLoad(

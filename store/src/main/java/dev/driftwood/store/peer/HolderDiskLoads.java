@@ -7,7 +7,6 @@ import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
-import dev.driftwood.store.file.DiskSet;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -16,16 +15,6 @@ import java.util.stream.Stream;
 /** Compares the disks of a key's holders, by what their last replies said. It never blocks. */
 public record HolderDiskLoads(Transport transport, MapCache maps, PeerSuspicion liveness) {
     private static final Duration STALLED = Duration.ofSeconds(2);
-    private static final Duration AVOIDED = STALLED.dividedBy(2);
-
-    /**
-     * What this node says of its own disks. A disk that is spared reads would soon look quick again, and every peer would try it
-     * with whole objects. Its syncs are timed anyway, so they tell when it has recovered.
-     */
-    public DiskLoad here(DiskSet disks) {
-        DiskLoad load = disks.load();
-        return transport.ownDisk().hasBeenSlow() && disks.hasAnyFallenBehind() ? load.takingAtLeast(AVOIDED) : load;
-    }
 
     /** Of the holders other than this node that seem to be up. */
     public Optional<DiskLoad> quickestOther(KeyHash key) {

@@ -7,7 +7,6 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 
 /** A thread that carries one upload to one holder, through any failure, until the file is sealed or it is stopped. */
 final class ReplicaUploader {
@@ -23,7 +22,6 @@ final class ReplicaUploader {
     private final UploadTarget destination;
     private final Ticket ticket;
     private final ProgressDeadline patience;
-    private final BooleanSupplier isSpared;
     private final Thread thread = Thread.ofVirtual().name("courier").unstarted(this::run);
 
     private volatile long delivered;
@@ -36,13 +34,7 @@ final class ReplicaUploader {
     private boolean hasStartedOver;
 
     private ReplicaUploader(
-            SpoolFile spool,
-            UploadTarget destination,
-            Ticket ticket,
-            ProgressDeadline patience,
-            long from,
-            BooleanSupplier isSpared) {
-        this.isSpared = isSpared;
+            SpoolFile spool, UploadTarget destination, Ticket ticket, ProgressDeadline patience, long from) {
         this.spool = spool;
         this.destination = destination;
         this.ticket = ticket;
@@ -50,18 +42,10 @@ final class ReplicaUploader {
         this.delivered = from;
     }
 
-    /**
-     * @param from how much the holder is thought to have. If that is wrong, sealing fails and all is sent again
-     * @param isSpared it does not begin while this holds
-     */
+    /** @param from how much the holder is thought to have. If that is wrong, sealing fails and all is sent again */
     static ReplicaUploader start(
-            SpoolFile spool,
-            UploadTarget destination,
-            Ticket ticket,
-            ProgressDeadline patience,
-            long from,
-            BooleanSupplier isSpared) {
-        ReplicaUploader uploader = new ReplicaUploader(spool, destination, ticket, patience, from, isSpared);
+            SpoolFile spool, UploadTarget destination, Ticket ticket, ProgressDeadline patience, long from) {
+        ReplicaUploader uploader = new ReplicaUploader(spool, destination, ticket, patience, from);
         uploader.thread.start();
         return uploader;
     }
@@ -102,9 +86,6 @@ final class ReplicaUploader {
 
     private void run() {
         try {
-            while (isSpared.getAsBoolean()) {
-                Thread.sleep(RETRY_PAUSE);
-            }
             while (!attempt() && persistent) {
                 spool.signal();
                 Thread.sleep(RETRY_PAUSE);

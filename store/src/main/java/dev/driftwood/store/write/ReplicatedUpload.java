@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,9 +53,6 @@ final class ReplicatedUpload implements AutoCloseable {
     private CommittedMembers roster = CommittedMembers.UNKNOWN;
     private int reissues;
     private boolean committed;
-
-    /** The uploaders read it. */
-    private volatile boolean hasStoodStill;
 
     ReplicatedUpload(UploadResources node, ProgressDeadline patience, Ticket ticket, CommittedMembers roster) {
         this.node = node;
@@ -134,9 +130,7 @@ final class ReplicatedUpload implements AutoCloseable {
         Stream.concat(members.voters().stream(), members.listeners().stream()).forEach(holder -> {
             ReplicaUploader before = earlier.get(holder);
             long from = before == null ? 0 : before.delivered();
-            BooleanSupplier isSpared = () -> !hasStoodStill && node.canSpare(holder, members);
-            couriers.put(
-                    holder, ReplicaUploader.start(spool, node.destination(holder), ticket, patience, from, isSpared));
+            couriers.put(holder, ReplicaUploader.start(spool, node.destination(holder), ticket, patience, from));
         });
     }
 
@@ -155,7 +149,6 @@ final class ReplicatedUpload implements AutoCloseable {
             boolean hasEnded = spool.await(() -> hasQuorum(done) || isOutOfRoom(), check);
             patience.noteDelivered(deliveredToAQuorum(), size());
             if (!hasEnded) {
-                hasStoodStill = true;
                 checkRoster();
                 progress = checkDisks(done, progress);
             }

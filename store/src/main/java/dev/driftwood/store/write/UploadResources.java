@@ -5,7 +5,6 @@ import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
-import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.DeletionFence;
@@ -65,15 +64,6 @@ public final class UploadResources {
         return holder.equals(transport.self())
                 ? new UploadTarget.Here(shelf, deletionFence)
                 : new UploadTarget.There(transport, holder);
-    }
-
-    /**
-     * Whether the holder's disk is slow, and the quick ones make a quorum. Files that it cannot keep up with would queue ahead of
-     * the logs and files of the shards that do need it. It fetches them later, as repairs, which yield to those.
-     */
-    boolean canSpare(NodeId holder, CommittedMembers roster) {
-        return transport.hasSlowDisk(holder)
-                && FileSyncQuorum.isMet(roster, each -> !transport.hasSlowDisk(each) && !transport.isLate(each));
     }
 
     /** An upload takes room here too, while it passes. */

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,42 +45,12 @@ class ReplicaUploaderTest {
             spool.append(ByteBuffer.allocate(4 << 20), () -> Deadline.after(Duration.ofMinutes(1)));
             spool.finish(() -> Deadline.after(Duration.ofMinutes(1)));
 
-            ReplicaUploader.start(spool, new UploadTarget.There(transport, HOLDER), TICKET, patience, 0, () -> false)
+            ReplicaUploader.start(spool, new UploadTarget.There(transport, HOLDER), TICKET, patience, 0)
                     .awaitEnd(Deadline.after(MINUTE));
         }
 
         assertThat(deadlineAtEachSeal.get(1) - deadlineAtEachSeal.get(0)).isPositive();
         assertThat(deadlineAtEachSeal.get(2)).isEqualTo(deadlineAtEachSeal.get(1));
-    }
-
-    @Test
-    void aHolderIsSentNothingWhileItIsSparedAndAllOfTheFileAfterwards(@TempDir Path folder)
-            throws IOException, InterruptedException {
-        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, Deadline.after(MINUTE));
-        var looks = new AtomicInteger();
-        List<Integer> looksAtEachPush = new CopyOnWriteArrayList<>();
-        try (Transport transport = transport();
-                var spool = new SpoolFile(new BlobStore(folder, 0).draft(TICKET), TICKET, new Budget("uploads", 0))) {
-            transport.serveParcels(FileService.PUSH, (_, _) -> {
-                looksAtEachPush.add(looks.get());
-                return RpcPayload.of(reply(Status.DONE));
-            });
-            transport.serve(FileService.SEAL, (_, _) -> reply(Status.DONE));
-            spool.append(ByteBuffer.allocate(1 << 10), () -> Deadline.after(MINUTE));
-            spool.finish(() -> Deadline.after(MINUTE));
-
-            var uploader = ReplicaUploader.start(
-                    spool,
-                    new UploadTarget.There(transport, HOLDER),
-                    TICKET,
-                    patience,
-                    0,
-                    () -> looks.incrementAndGet() < 3);
-            uploader.awaitEnd(Deadline.after(MINUTE));
-
-            assertThat(uploader.isSealed()).isTrue();
-        }
-        assertThat(looksAtEachPush).containsExactly(3);
     }
 
     private static Transport transport() throws IOException {
