@@ -35,5 +35,3 @@ The cores were shared with builds, and the dispatcher looks only every 0.2 s.
 
 Heaps were measured after a full collection. At 50,000 sleepers they were 64 to 67 MiB. Afterwards the largest classes beside byte arrays were Ratis's index of its log, at 91,000 entries. The one reading of 118 MiB was not explained.
 The processes' anonymous memory rose from about 750 MiB to 830, and to 895 by the end, when none slept any more.
-
-`convert` has an entry of its own.
