@@ -4,7 +4,6 @@
 #include <strings.h>
 
 #include "clip/broadcast.h"
-#include "clip/descriptions.h"
 #include "io/arguments.h"
 #include "io/output.h"
 #include "video/bit_rates.h"
@@ -97,7 +96,6 @@ int main(void) {
   }
   asked.clip = clip_open(file);
   container *opened = clip_timeline(asked.clip)->file;
-  read_clean_aperture(opened);
   // Ruling out a join takes the whole file. What a list links to can rely on the list for that, since it has the same version.
   bool is_listed = !format->is_list && linked_version != ABSENT;
   if (is_broadcast(opened) && !is_listed && broadcast_measure(opened).is_joined) broadcast_fail_joined(opened);

@@ -3,6 +3,7 @@
 #include <libavutil/dovi_meta.h>
 
 #include "clip/decoder.h"
+#include "clip/descriptions.h"
 #include "clip/video_planes.h"
 #include "picture/framing.h"
 
@@ -38,6 +39,7 @@ clip *clip_open(reader source) {
   container_open(&self->file, source, "an MP4, MOV, WebM, AVI or MPEG clip, or a motion photo");
   container_select_decodable(&self->file, AVMEDIA_TYPE_VIDEO, find_video_decoder);
   complete_frame_size(&self->file);
+  read_clean_aperture(&self->file);
   const AVStream *track = self->file.track;
   require_decodable_size(&source, track->codecpar->width, track->codecpar->height, MAX_FRAME_PIXELS);
   const AVDOVIDecoderConfigurationRecord *dolby = (const void *)track_side_data(track, AV_PKT_DATA_DOVI_CONF);
@@ -105,14 +107,10 @@ static AVFrame *decode_next(clip *self, const framing *framing, wanted_frame tim
 // The plan is made for square pixels, as a player shows them, and then put back into stored ones.
 static resizing plan_for(const container *file, frame_shape shape, const framing *framing) {
   double stretch = av_q2d(shape.pixel);
-  const double *margins = file->margins;
-  double left = round(margins[LEFT] * shape.width), width = fmax(1, shape.width - left - round(margins[RIGHT] * shape.width));
-  double top = round(margins[TOP] * shape.height), height = fmax(1, shape.height - top - round(margins[BOTTOM] * shape.height));
-  left = fmin(left, shape.width - width);
-  top = fmin(top, shape.height - height);
-  resizing plan = plan_resizing(width * stretch, height, track_orientation(file->track), framing);
-  plan.x = (span){left + plan.x.start / stretch, left + plan.x.end / stretch};
-  plan.y = (span){top + plan.y.start, top + plan.y.end};
+  aperture shown = aperture_of(file, shape);
+  resizing plan = plan_resizing(shown.width * stretch, shown.height, track_orientation(file->track), framing);
+  plan.x = (span){shown.left + plan.x.start / stretch, shown.left + plan.x.end / stretch};
+  plan.y = (span){shown.top + plan.y.start, shown.top + plan.y.end};
   return plan;
 }
 

@@ -57,9 +57,9 @@ void read_clean_aperture(container *file) {
   if (all.end - all.start > BOXES_AT) {
     source->position = all.start + FIRST_AT;
     int64_t end = all.start + FIRST_AT + (int64_t)box_take(source, 4);
-    byte_range aperture = box_find(source, (byte_range){all.start + BOXES_AT, FFMIN(end, all.end)}, "clap");
-    source->position = aperture.start;
-    if (aperture.end - aperture.start >= APERTURE_BYTES) take_margins(file);
+    byte_range box = box_find(source, (byte_range){all.start + BOXES_AT, FFMIN(end, all.end)}, "clap");
+    source->position = box.start;
+    if (box.end - box.start >= APERTURE_BYTES) take_margins(file);
   }
   source->position = demuxers_position;
 }

@@ -19,6 +19,14 @@ frame_shape shape_of_frame(const container *file, const AVFrame *frame) {
   return as_shown(file, (frame_shape){frame->width, frame->height, frame->sample_aspect_ratio});
 }
 
+aperture aperture_of(const container *file, frame_shape shape) {
+  const double *margins = file->margins;
+  int left = round(margins[LEFT] * shape.width), right = round(margins[RIGHT] * shape.width);
+  int top = round(margins[TOP] * shape.height), bottom = round(margins[BOTTOM] * shape.height);
+  if (left + right >= shape.width || top + bottom >= shape.height) return (aperture){0, 0, shape.width, shape.height};
+  return (aperture){left, top, shape.width - left - right, shape.height - top - bottom};
+}
+
 // This decoder reads the parameters as it is opened.
 static bool read_hevc_shape(const AVPacket *headers, frame_shape *shape) {
   AVCodecContext *decoder = avcodec_alloc_context3(hevc_decoder());

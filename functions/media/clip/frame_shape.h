@@ -13,3 +13,10 @@ typedef struct {
 frame_shape read_frame_shape(container *file);
 
 frame_shape shape_of_frame(const container *file, const AVFrame *frame);
+
+// The stored pixels of such a frame that lie within the file's margins.
+typedef struct {
+  int left, top, width, height;
+} aperture;
+
+aperture aperture_of(const container *file, frame_shape shape);

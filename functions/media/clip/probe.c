@@ -3,6 +3,7 @@
 #include "clip/alpha.h"
 #include "clip/broadcast.h"
 #include "clip/container.h"
+#include "clip/descriptions.h"
 #include "clip/frame_shape.h"
 #include "clip/joins.h"
 #include "sound/frames.h"
@@ -34,8 +35,10 @@ static const char *codec_of(const AVStream *track) {
 
 static void describe_video(clip_info *info, container *file) {
   frame_shape shape = read_frame_shape(file);
+  read_clean_aperture(file);
+  aperture shown = aperture_of(file, shape);
   const AVStream *track = file->track;
-  int width = FFMIN(INT_MAX, av_rescale(shape.width, shape.pixel.num, shape.pixel.den)), height = shape.height;
+  int width = FFMIN(INT_MAX, av_rescale(shown.width, shape.pixel.num, shape.pixel.den)), height = shown.height;
   bool is_sideways = track_orientation(track).transpose;
   info->video_codec = codec_of(track);
   info->has_alpha = track_has_alpha(track);

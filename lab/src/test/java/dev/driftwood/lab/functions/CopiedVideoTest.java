@@ -115,7 +115,12 @@ class CopiedVideoTest {
         bench.derive("whole.mp4", "clip.mp4", clip -> withBoxInItsDescription(clip, box));
 
         assertThat(player.watch("clip.mp4").contains("variant=0&")).isEqualTo(isCopied);
-        bench.render("-i whole.ts").assertLooksLike(bench.render("-i whole.mp4 -vf crop=" + crop));
+        Pixels shown = bench.render("-i whole.mp4 -vf crop=" + crop);
+        bench.render("-i whole.ts").assertLooksLike(shown);
+        bench.runLikeNative("preview", "'source': 'b/clip.mp4', 'max_side': 128", "still.jpg");
+        bench.djpeg("still.jpg").assertLooksLike(shown);
+        var probed = bench.run("probe", "'source': 'b/clip.mp4'").result();
+        assertThat(crop).startsWith(probed.path("width") + ":" + probed.path("height") + ":");
     }
 
     /** The header comes last, so no frame moves. */
