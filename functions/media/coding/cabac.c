@@ -11,19 +11,21 @@ static const uint8_t STATE_AFTER_LPS[64] = {0,  0,  1,  2,  2,  4,  4,  5,  6,  
 cabac_memory cabac_state;
 
 static cabac_context context_of(int state, int probable_bin) {
-  cabac_context context = 2 * state + probable_bin;
+  cabac_context context = 4 * state + 2 * probable_bin;
   for (int quarter = 0; quarter < 4; quarter++)
     context |= (uint64_t)LPS_RANGES[state][quarter] << (RANGE_SHIFT - 8 * quarter);
   return context;
 }
 
+static cabac_context with_bin(cabac_context context, uint64_t bin) { return context | bin << 63 | bin << RUN_SHIFT; }
+
 void cabac_make_tables(void) {
   enum { LAST_STATE = 62 };
   for (int i = 0; i < 2 * (LAST_STATE + 1); i++) {
     int state = i / 2, probable_bin = i % 2;
-    cabac_state.after_mps[i] = context_of(least(state + 1, LAST_STATE), probable_bin) | (uint64_t)probable_bin << 63;
-    cabac_context after_lps = context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0));
-    cabac_state.lps_changes[i] = (after_lps | (uint64_t)!probable_bin << 63) - cabac_state.after_mps[i];
+    cabac_state.successors[2 * i] = with_bin(context_of(least(state + 1, LAST_STATE), probable_bin), probable_bin);
+    cabac_state.successors[2 * i + 1] =
+        with_bin(context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0)), !probable_bin);
   }
 }
 

@@ -6,9 +6,10 @@
 #include "io/vectors.h"
 
 // The range's nine bits are at the top of a word.
-enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
+enum { RANGE_SHIFT = 55, PEEKED_BINS = 48, MAX_BIN_BITS = 6, RUN_SHIFT = 16 };
 
-//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros | state (7) | MPS (1)
+//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros (14) | that bin again (1) |
+//   zeros (8) | state (6) | MPS (1) | 0
 //
 // So a shift takes the place of the standard's look-up.
 typedef uint64_t cabac_context;
@@ -19,12 +20,11 @@ typedef struct {
   int64_t spare;  // How many of those there are.
 } cabac;
 
-// A byte can index each array, which spares the bounds checks. What follows an LPS is kept as its difference from what
-// follows an MPS. Of two plain tables, the compiler would choose one first and load from it afterwards.
+// A byte can index each array, which spares the bounds checks.
 typedef struct {
   cabac decoder;
   const uint8_t *next;  // It is seldom needed, so a copy of the decoder in registers leaves it here.
-  cabac_context contexts[512], after_mps[256], lps_changes[256];
+  cabac_context contexts[512], successors[257];  // The last is by a context's lowest byte, plus one after an LPS.
 } cabac_memory;
 
 extern cabac_memory cabac_state;
@@ -51,32 +51,47 @@ INLINE void cabac_refill(cabac *self) {
   self->spare += room & ~7;
 }
 
-INLINE void cabac_refill_if_short(cabac *self) {
-  if (__builtin_expect(self->spare < 0, false)) cabac_refill(self);
-}
-
 INLINE void cabac_renormalise(cabac *self, uint64_t range, uint64_t gap) {
   int64_t shift = __builtin_clzll(range);
   self->range = range << shift, self->gap = gap << shift, self->spare -= shift;
 }
 
-// Returns whether it is the LPS, which is known sooner than the bin.
+// Makes sure that it holds the bits of so many bins, which are at most nine.
+INLINE void cabac_ensure(cabac *self, int bins) {
+  if (__builtin_expect(self->spare < (bins - 1) * MAX_BIN_BITS, false)) cabac_refill(self);
+}
+
+// Returns whether it is the LPS, which is known sooner than the bin. The decoder must hold its bits.
 INLINE bool cabac_is_lps(cabac *self, cabac_context *context) {
-  uint8_t state = *context;
-  cabac_context if_mps = cabac_state.after_mps[state], if_lps = if_mps + cabac_state.lps_changes[state];
   uint64_t lps_range = *context << (self->range >> 58 & 24) & UINT64_C(255) << RANGE_SHIFT;
   uint64_t mps_range = self->range - lps_range, lps_gap = self->gap, mps_gap = lps_gap - lps_range;
   bool is_lps = lps_gap < lps_range;
-  *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
+  *context = cabac_state.successors[(uint8_t)*context + is_lps];
   cabac_renormalise(self, __builtin_unpredictable(is_lps) ? lps_range : mps_range,
                     __builtin_unpredictable(is_lps) ? lps_gap : mps_gap);
   return is_lps;
 }
 
-INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
-  cabac_refill_if_short(self);
+INLINE uint32_t cabac_held_bin(cabac *self, cabac_context *context) {
   cabac_is_lps(self, context);
   return *context >> 63;
+}
+
+INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
+  cabac_ensure(self, 1);
+  return cabac_held_bin(self, context);
+}
+
+// Bins, each of which is appended by adding its whole context to twice the run. The states add up below the bins, and
+// reach them after eight, so a longer run begins again from its bins, of which it has room for 15.
+typedef uint32_t cabac_run;
+
+INLINE cabac_run cabac_run_of(uint32_t bins) { return bins << RUN_SHIFT; }
+INLINE uint32_t cabac_bins_of(cabac_run run) { return run >> RUN_SHIFT & 0x7FFF; }
+
+INLINE void cabac_append(cabac *self, cabac_context *context, cabac_run *run) {
+  cabac_is_lps(self, context);
+  *run = 2 * *run + (uint32_t)*context;
 }
 
 INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }
@@ -86,7 +101,7 @@ bool cabac_is_at_end(const cabac *self, const uint8_t *end);
 
 INLINE bool cabac_terminates(cabac *self) {
   uint64_t two = UINT64_C(2) << RANGE_SHIFT;
-  cabac_refill_if_short(self);
+  cabac_ensure(self, 1);
   if (self->gap < two) return true;
   cabac_renormalise(self, self->range - two, self->gap - two);
   return false;
