@@ -11,7 +11,7 @@ static const uint8_t STATE_AFTER_LPS[64] = {0,  0,  1,  2,  2,  4,  4,  5,  6,  
 cabac_memory cabac_state;
 
 static cabac_context context_of(int state, int probable_bin) {
-  cabac_context context = 4 * state + 2 * probable_bin;
+  cabac_context context = 2 * state + probable_bin;
   for (int quarter = 0; quarter < 4; quarter++)
     context |= (uint64_t)LPS_RANGES[state][quarter] << (RANGE_SHIFT - 8 * quarter);
   return context;
@@ -23,9 +23,9 @@ void cabac_make_tables(void) {
   enum { LAST_STATE = 62 };
   for (int i = 0; i < 2 * (LAST_STATE + 1); i++) {
     int state = i / 2, probable_bin = i % 2;
-    cabac_state.successors[2 * i] = with_bin(context_of(least(state + 1, LAST_STATE), probable_bin), probable_bin);
-    cabac_state.successors[2 * i + 1] =
-        with_bin(context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0)), !probable_bin);
+    cabac_state.after_mps[i] = with_bin(context_of(least(state + 1, LAST_STATE), probable_bin), probable_bin);
+    cabac_context after_lps = context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0));
+    cabac_state.lps_changes[i] = with_bin(after_lps, !probable_bin) - cabac_state.after_mps[i];
   }
 }
 

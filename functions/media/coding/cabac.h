@@ -9,7 +9,7 @@
 enum { RANGE_SHIFT = 55, PEEKED_BINS = 48, MAX_BIN_BITS = 6, RUN_SHIFT = 16 };
 
 //   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros (14) | that bin again (1) |
-//   zeros (8) | state (6) | MPS (1) | 0
+//   zeros (9) | state (6) | MPS (1)
 //
 // So a shift takes the place of the standard's look-up.
 typedef uint64_t cabac_context;
@@ -20,11 +20,12 @@ typedef struct {
   int64_t spare;  // How many of those there are.
 } cabac;
 
-// A byte can index each array, which spares the bounds checks.
+// A byte can index each array, which spares the bounds checks. What follows an LPS is kept as its difference from what
+// follows an MPS. Of two plain tables, the compiler would choose one first and load from it afterwards.
 typedef struct {
   cabac decoder;
   const uint8_t *next;  // It is seldom needed, so a copy of the decoder in registers leaves it here.
-  cabac_context contexts[512], successors[257];  // The last is by a context's lowest byte, plus one after an LPS.
+  cabac_context contexts[512], after_mps[256], lps_changes[256];
 } cabac_memory;
 
 extern cabac_memory cabac_state;
@@ -63,10 +64,12 @@ INLINE void cabac_ensure(cabac *self, int bins) {
 
 // Returns whether it is the LPS, which is known sooner than the bin. The decoder must hold its bits.
 INLINE bool cabac_is_lps(cabac *self, cabac_context *context) {
+  uint8_t state = *context;
+  cabac_context if_mps = cabac_state.after_mps[state], if_lps = if_mps + cabac_state.lps_changes[state];
   uint64_t lps_range = *context << (self->range >> 58 & 24) & UINT64_C(255) << RANGE_SHIFT;
   uint64_t mps_range = self->range - lps_range, lps_gap = self->gap, mps_gap = lps_gap - lps_range;
   bool is_lps = lps_gap < lps_range;
-  *context = cabac_state.successors[(uint8_t)*context + is_lps];
+  *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
   cabac_renormalise(self, __builtin_unpredictable(is_lps) ? lps_range : mps_range,
                     __builtin_unpredictable(is_lps) ? lps_gap : mps_gap);
   return is_lps;
