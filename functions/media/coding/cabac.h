@@ -6,10 +6,9 @@
 #include "io/vectors.h"
 
 // The range's nine bits are at the top of a word.
-enum { RANGE_SHIFT = 55, PEEKED_BINS = 48, MAX_BIN_BITS = 6, RUN_SHIFT = 16 };
+enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
 
-//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros (14) | that bin again (1) |
-//   zeros (9) | state (6) | MPS (1)
+//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros | state (7) | MPS (1)
 //
 // So a shift takes the place of the standard's look-up.
 typedef uint64_t cabac_context;
@@ -52,17 +51,16 @@ INLINE void cabac_refill(cabac *self) {
   self->spare += room & ~7;
 }
 
+INLINE void cabac_refill_if_short(cabac *self) {
+  if (__builtin_expect(self->spare < 0, false)) cabac_refill(self);
+}
+
 INLINE void cabac_renormalise(cabac *self, uint64_t range, uint64_t gap) {
   int64_t shift = __builtin_clzll(range);
   self->range = range << shift, self->gap = gap << shift, self->spare -= shift;
 }
 
-// Makes sure that it holds the bits of so many bins, which are at most nine.
-INLINE void cabac_ensure(cabac *self, int bins) {
-  if (__builtin_expect(self->spare < (bins - 1) * MAX_BIN_BITS, false)) cabac_refill(self);
-}
-
-// Returns whether it is the LPS, which is known sooner than the bin. The decoder must hold its bits.
+// Returns whether it is the LPS, which is known sooner than the bin.
 INLINE bool cabac_is_lps(cabac *self, cabac_context *context) {
   uint8_t state = *context;
   cabac_context if_mps = cabac_state.after_mps[state], if_lps = if_mps + cabac_state.lps_changes[state];
@@ -75,26 +73,10 @@ INLINE bool cabac_is_lps(cabac *self, cabac_context *context) {
   return is_lps;
 }
 
-INLINE uint32_t cabac_held_bin(cabac *self, cabac_context *context) {
+INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
+  cabac_refill_if_short(self);
   cabac_is_lps(self, context);
   return *context >> 63;
-}
-
-INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
-  cabac_ensure(self, 1);
-  return cabac_held_bin(self, context);
-}
-
-// Bins, each of which is appended by adding its whole context to twice the run. The states add up below the bins, and
-// reach them after eight, so a longer run begins again from its bins, of which it has room for 15.
-typedef uint32_t cabac_run;
-
-INLINE cabac_run cabac_run_of(uint32_t bins) { return bins << RUN_SHIFT; }
-INLINE uint32_t cabac_bins_of(cabac_run run) { return run >> RUN_SHIFT & 0x7FFF; }
-
-INLINE void cabac_append(cabac *self, cabac_context *context, cabac_run *run) {
-  cabac_is_lps(self, context);
-  *run = 2 * *run + (uint32_t)*context;
 }
 
 INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }
@@ -104,7 +86,7 @@ bool cabac_is_at_end(const cabac *self, const uint8_t *end);
 
 INLINE bool cabac_terminates(cabac *self) {
   uint64_t two = UINT64_C(2) << RANGE_SHIFT;
-  cabac_ensure(self, 1);
+  cabac_refill_if_short(self);
   if (self->gap < two) return true;
   cabac_renormalise(self, self->range - two, self->gap - two);
   return false;

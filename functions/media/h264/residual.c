@@ -79,7 +79,7 @@ INLINE cabac_context *context_at(int index) { return &cabac_state.contexts[index
 INLINE uint8_t read_places(cabac *coder, int kind, int first_context) {
   uint8_t count = 0;
   for (uint32_t link = FIRST_FLAGS[kind & 7]; !(link & ENDS);) {
-    cabac_ensure(coder, 1);
+    cabac_refill_if_short(coder);
     cabac_context *context = &cabac_state.contexts[first_context + (uint8_t)link];
     uint32_t links = tables.nodes[kind & 7][link >> 8 & 127] >> (*context << 5 & 63);
     link = __builtin_unpredictable(cabac_is_lps(coder, context)) ? links >> 16 : links;

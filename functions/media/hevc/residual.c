@@ -3,12 +3,12 @@
 
 #include "hevc/residual.h"
 
-#include "hevc/group_flags.h"
+#include "hevc/contexts.h"
 #include "hevc/transform.h"
 
 // Which of the groups to the right and below are coded chooses a pattern of contexts. A block of one group has its own.
 enum { RIGHT_CODED = 1, BELOW_CODED = 2, BOTH_CODED = 3, LONE_GROUP = 4, PATTERNS };
-enum { CHROMA_SIGNIFICANT_CONTEXTS = 27, NO_LANE = 0x80, FLAT_WEIGHT = 16 };
+enum { GROUP = 16, CHROMA_SIGNIFICANT_CONTEXTS = 27, FLAGGED_LEVELS = 8, NO_LANE = 0x80, FLAT_WEIGHT = 16 };
 
 // A cell is 8 * x + y, and a step counts along a scan.
 static struct {
@@ -16,7 +16,6 @@ static struct {
   uint8_t contexts[4][8][GROUP];                // By scan, pattern and step.
   uint8_t step_of_lane[4][GROUP];               // By scan, and by the place in a group of `hevc_coefficients`.
   uint64_t ranks[256];                          // For each set bit of a byte, how many are set above it.
-  uint8_t reversed[256];
   uint16_t weights[8][4][64][GROUP];            // The scaling lists, by number, size and cell.
   uint8_t largest_weights[8][4];                // Zero until they have been spread.
   hevc_scaling_list spread_lists[8][4];         // The tiles of a photo have the same ones.
@@ -59,7 +58,6 @@ void hevc_residual_make_tables(void) {
   }
   ROLLED (int i = 0; i < 256 * 8; i++) {
     int from_bit = i / 8 >> i % 8;
-    tables.reversed[i / 8] |= (from_bit & 1) << (7 - i % 8);
     tables.ranks[i / 8] |= (uint64_t)(from_bit & 1 ? __builtin_popcount(from_bit) - 1 : NO_LANE) << i % 8 * 8;
   }
 }
@@ -90,36 +88,19 @@ INLINE unsigned read_last_step(cabac *in, int log, bool is_chroma, hevc_scan sca
   return group * GROUP + tables.steps[scan][2][x % 4 * 8 + y % 4] % GROUP;
 }
 
-INLINE cabac_run read_in_order(cabac *in, cabac_run run, int step, cabac_context *stored, const char *order) {
-  cabac_context contexts[] = {stored[0], stored[1], stored[2]};
-  run = read_significance(in, run, step, contexts, order);
-  UNROLLED (int i = 0; i < 3; i++) stored[i] = contexts[i];
-  return run;
-}
-
 // Appends to `mask` a flag for each step from `step` down to 1.
-INLINE uint32_t read_significant(cabac *in, uint32_t mask, int step, hevc_scan scan, int pattern, uint8_t first_context) {
-  cabac_context *contexts = &cabac_state.contexts[first_context];
-  cabac_run run = cabac_run_of(mask);
-  cabac_refill(in);
-  if (pattern == LONE_GROUP) {
-    if (scan == DIAGONAL_SCAN) run = read_significance(in, run, step, contexts, "0216347645785888");
-    else if (scan == HORIZONTAL_SCAN) run = read_significance(in, run, step, contexts, "0145234566887788");
-    else run = read_significance(in, run, step, contexts, "0267136744885588");
-  } else if (pattern == BOTH_CODED) {
-    run = read_in_order(in, run, step, contexts, "2222222222222222");
-  } else if (__builtin_expect(scan != DIAGONAL_SCAN, false)) {
-    const uint8_t *order = tables.contexts[scan][pattern & 7];
-    ROLLED (; step > 0; step--) mask = 2 * mask + cabac_bin(in, first_context + order[step & 15]);
+INLINE uint32_t read_significance(cabac *in, uint32_t mask, int step, hevc_scan scan, int pattern,
+                                  uint8_t first_context) {
+  if (pattern == BOTH_CODED) {
+    // One context serves every flag. In memory, it would be ready later than the range.
+    cabac_context *stored = &cabac_state.contexts[first_context + 2], context = *stored;
+    ROLLED (int i = 1; i < GROUP; i++) mask = 2 * mask + cabac_bin_in(in, &context);
+    *stored = context;
     return mask;
-  } else if (pattern == 0) {
-    run = read_in_order(in, run, step, contexts, "2111110000000000");
-  } else if (pattern == RIGHT_CODED) {
-    run = read_in_order(in, run, step, contexts, "2120120012001000");
-  } else {
-    run = read_in_order(in, run, step, contexts, "2212102100100000");
   }
-  return cabac_bins_of(run);
+  const uint8_t *contexts = tables.contexts[scan][pattern & 7];
+  ROLLED (; step > 0; step--) mask = 2 * mask + cabac_bin(in, first_context + contexts[step & 15]);
+  return mask;
 }
 
 // In these masks, bit i is for the i-th level to be decoded.
@@ -128,11 +109,16 @@ typedef struct {
 } level_flags;
 
 INLINE level_flags read_level_flags(cabac *in, int count, int set) {
-  count = least(count, FLAGGED_LEVELS);
-  uint32_t bins = read_above_one(in, count, &cabac_state.contexts[(uint8_t)(ABOVE_ONE_CONTEXTS + 4 * set)]);
-  if (bins == 0) return (level_flags){0, 0};
-  uint32_t above_one = tables.reversed[(uint8_t)(bins << (FLAGGED_LEVELS - count))];
-  return (level_flags){above_one, above_one & -above_one & -cabac_held_bin(in, &cabac_state.contexts[(uint8_t)(ABOVE_TWO_CONTEXTS + set)])};
+  uint32_t end = 1 << least(count, FLAGGED_LEVELS), bit = 1;
+  uint8_t first_context = ABOVE_ONE_CONTEXTS + 4 * set;
+  ROLLED (int context = 1; !cabac_bin(in, first_context + context); context += context < 3) {
+    if ((bit *= 2) == end) return (level_flags){0, 0};
+  }
+  uint32_t first = bit, above_one = bit;
+  cabac_context context = cabac_state.contexts[first_context];
+  ROLLED (bit *= 2; bit != end; bit *= 2) above_one |= bit & -cabac_bin_in(in, &context);
+  cabac_state.contexts[first_context] = context;
+  return (level_flags){above_one, first & -cabac_bin(in, ABOVE_TWO_CONTEXTS + set)};
 }
 
 // Reads the signs and the escape codes, which are all bypassed. Returns the signs, with the first in bit 15.
@@ -232,7 +218,7 @@ INLINE uint64_t read_residual(int log, int list, hevc_scan scan, int qp) {
     coded |= UINT64_C(1) << cell;
 
     int first_context = block_context + 3 * is_later_luma;
-    uint32_t significant = read_significant(in, steps < GROUP, steps - 1, scan, pattern, first_context);
+    uint32_t significant = read_significance(in, steps < GROUP, steps - 1, scan, pattern, first_context);
     if (steps > 0) {
       int context = group == 0 ? corner_context : first_context + 2;
       significant = 2 * significant + (is_inner && significant == 0 ? 1 : cabac_bin(in, context));
