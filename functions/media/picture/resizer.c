@@ -5,43 +5,47 @@
 
 #include "picture/vectors.h"
 
-// Weights are fixed-point numbers of 16 bits, for which processors multiply and add in one instruction.
-enum { WEIGHT_BITS = 14, ONE = 1 << WEIGHT_BITS, HALF = ONE / 2, FILTER_RADIUS = 3 };
+// Weights are fixed-point numbers, of which processors multiply and add a pair in one instruction. Coarse ones are bytes,
+// which takes half as many. Their error is under that of rounding the result, unless they are many (journal 3991).
+enum { FINE_BITS = 14, COARSE_BITS = 7, MAX_COARSE_TAPS = 40, FILTER_RADIUS = 3 };
 
-// Output pixel i is the weighted sum of `taps` source pixels, from first[i] on. A weight of 0 makes their number even.
+// Taps are taken in fours, and each is paired with the next but one. Two neighbours could overflow a coarse sum.
+enum { FOUR = 4, APART_IN_PAIR = 2 };
+
+// Two fine weights, or two coarse ones twice.
+typedef uint32_t weight_pair;
+
+// Output pixel i is the weighted sum of `taps` source pixels, from first[i] on. Weights of 0 fill up the last four.
 typedef struct {
   int taps;
   int *first;
   int16_t *weights;
-  bool only_copies;
+  bool only_copies, is_coarse;
 } filter;
 
 // Rows are blended first, a group at a time, which leaves only the output's rows to be narrowed. A band of those is
 // transposed, so that a vector holds one sample of each, and all its lanes have the same weights.
-enum { GROUP_ROWS = 8, BAND_ROWS = VECTOR_BYTES, SUM_VECTORS = VECTOR_BYTES / 4 };
+enum { GROUP_ROWS = 8, BAND_ROWS = VECTOR_BYTES, MAX_SUM_VECTORS = 4 };
 
 struct resizer {
   filter across, down;
+  weight_pair *pairs_across;
   size_t start, length;  // The bytes of a source row that `across` reads.
   size_t stride;         // That length in whole vectors.
   uint8_t *group;        // Those bytes of the latest rows. Row y is at y % GROUP_ROWS.
-  int32_t *sums;         // Of the output rows that are under way. Row y is at y % most_under_way.
+  v128_t *sums;          // Of the output rows that are under way. Row y is at y % most_under_way.
   int most_under_way;
   uint8_t *band, *columns, *narrowed;
   picture result;
   int rows_in, rows_out;
 };
 
-// sin(pi * x) / (pi * x) by its series, since the sines of two C libraries may differ in their last bit. x is under 3.
-static double sinc(double x) {
-  double whole = floor(x + 0.5), part = x - whole, square = M_PI * M_PI * part * part;
-  double of_part = 1 - square * (1 / 6.0 - square * (1 / 120.0 - square * (1 / 5040.0 - square * (1 / 362880.0))));
-  return whole == 0 ? of_part : (whole == 2 ? part : -part) * of_part / x;
-}
-
+// That is sinc(x) * sinc(x / 3), by sin(3a) = 3 sin(a) - 4 sin(a)^3 and by the series of sin(a) / a, since the sines of two
+// C libraries may differ in their last bit.
 static double lanczos(double distance) {
-  double x = fabs(distance);
-  return x < FILTER_RADIUS ? sinc(x) * sinc(x * (1.0 / FILTER_RADIUS)) : 0;
+  double square = distance * distance * (M_PI * M_PI / (FILTER_RADIUS * FILTER_RADIUS)), sinc = 1;
+  UNROLLED (int n = 14; n > 0; n -= 2) sinc = 1 - sinc * (square * (1.0 / (n * (n + 1))));
+  return square < M_PI * M_PI ? sinc * sinc * (1 - 4 / 3.0 * square * sinc * sinc) : 0;
 }
 
 // A power stands in for the exponential, for the same reason.
@@ -62,9 +66,28 @@ static double bell_within(gaussian blur, int pixel, double centre, int low, int 
   return weight;
 }
 
-static int pairs_of(int taps) { return (taps + 1) / 2; }
+static int fours_of(int taps) { return (taps + FOUR - 1) / FOUR; }
 
-static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * 2 * pairs_of(self.taps); }
+static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * FOUR * fours_of(self.taps); }
+
+// Whether no sum of 16 bits can overflow, with room for the rounding of these weights.
+static bool fits_coarsely(const int16_t *weights, int taps) {
+  enum { ONE = 1 << FINE_BITS, MOST_OF_A_PAIR = ONE - (2 * ONE >> COARSE_BITS), MOST_OF_ALL = ONE + ONE / 3 };
+  int all = 0, largest = 0;
+  for (int t = 0; t < taps; t++) {
+    all += most(weights[t], 0);
+    largest = most(largest, most(weights[t], 0) + (t >= APART_IN_PAIR ? most(weights[t - APART_IN_PAIR], 0) : 0));
+  }
+  return largest <= MOST_OF_A_PAIR && all <= MOST_OF_ALL;
+}
+
+static void coarsen(int16_t *weights, int taps) {
+  enum { SHIFT = FINE_BITS - COARSE_BITS };
+  for (int t = 0, sum = 1 << SHIFT >> 1, before = 0; t < taps; t++, before = sum >> SHIFT) {
+    sum += weights[t];
+    weights[t] = (sum >> SHIFT) - before;
+  }
+}
 
 // No tap lies outside `span`, so that nothing that was cropped away bleeds back in.
 static filter filter_new(span span, int source_size, int size, gaussian blur) {
@@ -73,8 +96,8 @@ static filter filter_new(span span, int source_size, int size, gaussian blur) {
   bool only_copies = step == 1 && span.start == low && blur.sigma == 0;
   double reach = blur.sigma > 0 ? floor(blur.reach) + 0.5 : only_copies ? 0.5 : FILTER_RADIUS * width;
   int taps = clamp(ceil(2 * reach), 1, high - low);
-  filter self = {taps, allocate(size, sizeof(int)), dw_alloc((size_t)size * pairs_of(taps) * sizeof(int16_t[2])),
-                 only_copies && low + size <= high};
+  filter self = {taps, allocate(size, sizeof(int)), dw_alloc((size_t)size * fours_of(taps) * sizeof(int16_t[FOUR])),
+                 only_copies && low + size <= high, .is_coarse = taps <= MAX_COARSE_TAPS && blur.sigma == 0};
   double *running = allocate(taps, sizeof *running), narrowing = 1 / width;
   for (int i = 0; i < size; i++) {
     double centre = fmin(high - 0.5, span.start + (i + 0.5) * step) - 0.5, total = 0;
@@ -84,15 +107,24 @@ static filter filter_new(span span, int source_size, int size, gaussian blur) {
           blur.sigma > 0 ? bell_within(blur, first + t, centre, low, high) : lanczos((first + t - centre) * narrowing);
     }
     // Rounding the running sum makes the weights add up to exactly one, however many there are.
-    double scale = ONE / total;
+    double scale = (1 << FINE_BITS) / total;
     for (int t = 0, before = 0; t < taps; t++) {
       int so_far = rint(running[t] * scale);
       weights_of(self, i)[t] = so_far - before;
       before = so_far;
     }
+    self.is_coarse = self.is_coarse && fits_coarsely(weights_of(self, i), taps);
   }
+  for (int i = 0; self.is_coarse && i < size; i++) coarsen(weights_of(self, i), taps);
   free(running);
   return self;
+}
+
+static void pair_weights(weight_pair *to, const int16_t *weights, size_t fours, bool is_coarse) {
+  for (size_t i = 0; i < 2 * fours; i++) {
+    uint16_t first = weights[i / 2 * FOUR + i % 2], second = weights[i / 2 * FOUR + i % 2 + APART_IN_PAIR];
+    to[i] = is_coarse ? ((first & 0xFF) | (second & 0xFF) << 8) * 0x10001u : first | (uint32_t)second << 16;
+  }
 }
 
 static void filter_free(filter *self) {
@@ -124,93 +156,129 @@ resizer *resizer_new_blurring(resizing plan, int source_width, int source_height
   self->length = (self->across.first[plan.width - 1] + self->across.taps) * layout - self->start;
   self->most_under_way = most_overlapping(self->down, plan.height);
   self->stride = cache_friendly_stride(self->length);
-  self->sums = allocate(self->most_under_way, self->stride * sizeof *self->sums);
+  self->sums = allocate(self->most_under_way, self->stride * MAX_SUM_VECTORS);
+  size_t fours = (size_t)plan.width * fours_of(self->across.taps);
+  self->pairs_across = allocate(fours, sizeof(weight_pair[2]));
+  pair_weights(self->pairs_across, self->across.weights, fours, self->across.is_coarse);
   self->group = dw_alloc(GROUP_ROWS * self->stride);
   self->band = dw_alloc(BAND_ROWS * self->stride);
-  self->columns = dw_alloc(BAND_ROWS * (self->stride + RGBA));
+  self->columns = dw_alloc(BAND_ROWS * (self->stride + FOUR * RGBA));
   self->narrowed = dw_alloc(BAND_ROWS * (picture_stride(&self->result) + VECTOR_BYTES));
   return self;
 }
 
-// Sets each sample of one vector beside that of the other, in 16 bits.
-INLINE void pair_up(const uint8_t *one, const uint8_t *other, v128_t pairs[SUM_VECTORS]) {
+// The sums for one vector of samples.
+INLINE int sum_vectors(bool is_coarse) { return is_coarse ? 2 : MAX_SUM_VECTORS; }
+
+// They begin at a half, for the rounding. Coarse ones count from the middle grey, so that an overshoot fits either way.
+INLINE void start_sums(v128_t sums[], bool is_coarse) {
+  UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) {
+    sums[i] = is_coarse ? wasm_i16x8_splat((1 << COARSE_BITS >> 1) + INT8_MIN * (1 << COARSE_BITS))
+                        : wasm_i32x4_splat(1 << FINE_BITS >> 1);
+  }
+}
+
+// Sets each sample of one vector beside that of the other, as wide as the weights are.
+INLINE void pair_up(const uint8_t *one, const uint8_t *other, v128_t pairs[], bool is_coarse) {
   v128_t a = wasm_v128_load(one), b = wasm_v128_load(other), zeros = wasm_i8x16_splat(0);
-  pairs[0] = zip_low8(zip_low8(a, b), zeros);
-  pairs[1] = zip_high8(zip_low8(a, b), zeros);
-  pairs[2] = zip_low8(zip_high8(a, b), zeros);
-  pairs[3] = zip_high8(zip_high8(a, b), zeros);
+  v128_t halves[] = {zip_low8(a, b), zip_high8(a, b)};
+  UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) {
+    pairs[i] = is_coarse ? halves[i] : (i % 2 ? zip_high8 : zip_low8)(halves[i / 2], zeros);
+  }
 }
 
-INLINE void add_weighted(v128_t sums[SUM_VECTORS], const v128_t pairs[SUM_VECTORS], const int16_t two_weights[2]) {
-  v128_t weights = wasm_v128_load32_splat(two_weights);
-  UNROLLED (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
+INLINE void add_weighted(v128_t sums[], const v128_t pairs[], const weight_pair *pair, bool is_coarse) {
+  v128_t weights = wasm_v128_load32_splat(pair);
+  UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) {
+    sums[i] = is_coarse ? wasm_i16x8_add(sums[i], weigh_pairs(pairs[i], weights))
+                        : wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
+  }
 }
 
-INLINE v128_t to_bytes(const v128_t sums[SUM_VECTORS]) {
-  return wasm_u8x16_narrow_i16x8(shift_and_narrow(sums[0], sums[1], WEIGHT_BITS),
-                                 shift_and_narrow(sums[2], sums[3], WEIGHT_BITS));
+INLINE v128_t to_bytes(const v128_t sums[], bool is_coarse) {
+  if (is_coarse) {
+    return wasm_i8x16_narrow_i16x8(wasm_i16x8_shr(sums[0], COARSE_BITS), wasm_i16x8_shr(sums[1], COARSE_BITS)) ^
+           wasm_i8x16_splat(INT8_MIN);
+  }
+  return wasm_u8x16_narrow_i16x8(shift_and_narrow(sums[0], sums[1], FINE_BITS), shift_and_narrow(sums[2], sums[3], FINE_BITS));
 }
 
 // Inlined for the usual numbers of taps.
-INLINE void narrow(const resizer *self, int pairs_of_taps, layout layout) {
-  const int16_t *weights = self->across.weights;
+INLINE void narrow(const resizer *self, int fours, layout layout, bool is_coarse) {
+  const weight_pair *weights = self->pairs_across;
   const uint8_t *columns = self->columns;
-  const int *first = self->across.first, start = self->start;
+  const int *first = self->across.first, start = self->start, step = layout * BAND_ROWS;
   uint8_t *to = self->narrowed;
-  for (const int *end = first + self->result.width; first < end; first++, weights += 2 * pairs_of_taps) {
+  for (const int *end = first + self->result.width; first < end; first++, weights += 2 * fours) {
     for (unsigned c = 0; c < layout; c++, to += BAND_ROWS) {
       const uint8_t *from = columns + (*first * layout + c - start) * BAND_ROWS;
-      v128_t half = wasm_i32x4_splat(HALF), sums[] = {half, half, half, half}, pairs[SUM_VECTORS];
-      for (int t = 0; t < pairs_of_taps; t++) {
-        pair_up(from + 2 * t * layout * BAND_ROWS, from + (2 * t + 1) * layout * BAND_ROWS, pairs);
-        add_weighted(sums, pairs, weights + 2 * t);
+      v128_t sums[MAX_SUM_VECTORS], pairs[MAX_SUM_VECTORS];
+      start_sums(sums, is_coarse);
+      for (int four = 0; four < fours; four++, from += FOUR * step) {
+        UNROLLED (int t = 0; t < 2; t++) {
+          pair_up(from + t * step, from + (t + APART_IN_PAIR) * step, pairs, is_coarse);
+          add_weighted(sums, pairs, weights + 2 * four + t, is_coarse);
+        }
       }
-      wasm_v128_store(to, to_bytes(sums));
+      wasm_v128_store(to, to_bytes(sums, is_coarse));
     }
   }
 }
 
-static __attribute__((noinline)) void narrow_band(resizer *self, int top, int rows) {
+static __attribute__((noinline)) void narrow_finely(const resizer *self, int fours) {
+  self->result.layout == GREY ? narrow(self, fours, GREY, false) : narrow(self, fours, self->result.layout, false);
+}
+
+static __attribute__((noinline)) void narrow_coarsely(const resizer *self, int fours) {
+  if (self->result.layout != GREY) return narrow(self, fours, self->result.layout, true);
+  fours == 2 ? narrow(self, 2, GREY, true) : fours == 3 ? narrow(self, 3, GREY, true) : narrow(self, fours, GREY, true);
+}
+
+static void narrow_band(resizer *self, int top, int rows) {
   picture *result = &self->result;
   transpose_bytes(self->columns, BAND_ROWS, self->band, self->stride, self->stride, BAND_ROWS);
-  int pairs_of_taps = pairs_of(self->across.taps);
-  if (result->layout != GREY) {
-    narrow(self, pairs_of_taps, result->layout);
-  } else if (pairs_of_taps == 4) {
-    narrow(self, 4, GREY);
-  } else {
-    narrow(self, pairs_of_taps, GREY);
-  }
+  (self->across.is_coarse ? narrow_coarsely : narrow_finely)(self, fours_of(self->across.taps));
   transpose_bytes(picture_row(result, top), picture_stride(result), self->narrowed, BAND_ROWS, rows,
                   picture_stride(result));
 }
 
 // What the group means to one output row. Its first group sets its sums, and its last turns them to bytes.
-typedef struct {
-  int16_t weights[GROUP_ROWS];
-  int32_t *sums;
+// Its size is a power of two, so that the engine counts the rounds of a loop over them without dividing.
+typedef struct __attribute__((aligned(32))) {
+  weight_pair weights[GROUP_ROWS / 2];
+  v128_t *sums;
   uint8_t *blended;  // NULL unless it is the last.
   bool is_first;
 } blending;
 
-static __attribute__((noinline)) void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count) {
+INLINE void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count, bool is_coarse) {
   for (size_t x = 0; x < stride; x += VECTOR_BYTES) {
-    v128_t pairs[GROUP_ROWS / 2][SUM_VECTORS];
-    UNROLLED (int y = 0; y < GROUP_ROWS; y += 2)
-      pair_up(group + y * stride + x, group + (y + 1) * stride + x, pairs[y / 2]);
+    v128_t pairs[GROUP_ROWS / 2][MAX_SUM_VECTORS], sums[MAX_SUM_VECTORS];
+    UNROLLED (int i = 0; i < GROUP_ROWS / 2; i++) {
+      const uint8_t *upper = group + (i / 2 * FOUR + i % 2) * stride + x;
+      pair_up(upper, upper + APART_IN_PAIR * stride, pairs[i], is_coarse);
+    }
     for (const blending *row = rows; row < rows + count; row++) {
-      v128_t half = wasm_i32x4_splat(HALF), sums[] = {half, half, half, half};
-      int32_t *held = row->sums + x;
+      v128_t *held = row->sums + x / VECTOR_BYTES * sum_vectors(is_coarse);
+      start_sums(sums, is_coarse);
       if (!row->is_first)
-        UNROLLED (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_v128_load(held + 4 * i);
-      UNROLLED (int y = 0; y < GROUP_ROWS; y += 2) add_weighted(sums, pairs[y / 2], row->weights + y);
+        UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) sums[i] = wasm_v128_load(held + i);
+      UNROLLED (int i = 0; i < GROUP_ROWS / 2; i++) add_weighted(sums, pairs[i], row->weights + i, is_coarse);
       if (row->blended != NULL) {
-        wasm_v128_store(row->blended + x, to_bytes(sums));
+        wasm_v128_store(row->blended + x, to_bytes(sums, is_coarse));
       } else {
-        UNROLLED (int i = 0; i < SUM_VECTORS; i++) wasm_v128_store(held + 4 * i, sums[i]);
+        UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) wasm_v128_store(held + i, sums[i]);
       }
     }
   }
+}
+
+static __attribute__((noinline)) void blend_finely(const resizer *self, const blending *rows, int count) {
+  blend_rows(self->group, self->stride, rows, count, false);
+}
+
+static __attribute__((noinline)) void blend_coarsely(const resizer *self, const blending *rows, int count) {
+  blend_rows(self->group, self->stride, rows, count, true);
 }
 
 static __attribute__((noinline)) void blend_group(resizer *self, int top) {
@@ -221,15 +289,17 @@ static __attribute__((noinline)) void blend_group(resizer *self, int top) {
     int count = 0, band_top = y - y % BAND_ROWS, band_end = clamp(band_top + BAND_ROWS, 0, height);
     for (; y < band_end && down.first[y] < top + GROUP_ROWS; y++) {
       blending *row = &rows[count++];
+      int16_t weights[GROUP_ROWS];
       for (int i = 0, tap = top - down.first[y]; i < GROUP_ROWS; i++, tap++) {
-        row->weights[i] = tap >= 0 && tap < down.taps ? weights_of(down, y)[tap] : 0;
+        weights[i] = tap >= 0 && tap < down.taps ? weights_of(down, y)[tap] : 0;
       }
-      row->sums = self->sums + y % self->most_under_way * self->stride;
+      pair_weights(row->weights, weights, GROUP_ROWS / FOUR, down.is_coarse);
+      row->sums = self->sums + y % self->most_under_way * (self->stride / VECTOR_BYTES * MAX_SUM_VECTORS);
       row->is_first = down.first[y] >= top;
       bool is_last = down.first[y] + down.taps <= top + GROUP_ROWS;
       row->blended = is_last ? self->band + self->rows_out++ % BAND_ROWS * self->stride : NULL;
     }
-    blend_rows(self->group, self->stride, rows, count);
+    (down.is_coarse ? blend_coarsely : blend_finely)(self, rows, count);
     if (self->rows_out == band_end) narrow_band(self, band_top, band_end - band_top);
   }
 }
@@ -250,6 +320,7 @@ picture resizer_finish(resizer *self) {
   picture result = self->result;
   filter_free(&self->across);
   filter_free(&self->down);
+  free(self->pairs_across);
   free(self->group);
   free(self->sums);
   free(self->band);
