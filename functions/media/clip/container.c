@@ -2,6 +2,7 @@
 
 #include <libavutil/avstring.h>
 
+#include "clip/boxes.h"
 #include "clip/broadcast.h"
 #include "clip/descriptions.h"
 #include "clip/fragments.h"
@@ -89,6 +90,12 @@ void container_open(container *self, reader source, const char *expected) {
   if (score <= MEANINGLESS_PROBE_SCORE) format = has_encoders_tag(self) ? av_find_input_format("mp3") : NULL;
   if (format == NULL || av_match_list(format->name, DEMUXERS, ',') <= 0) {
     dw_fail("bad_media", "%s is corrupt or in an unsupported format: it is not %s", source.key, expected);
+  }
+  // The box may be at the far end, where the demuxer is about to go too. A later search would read both ends again.
+  if (av_match_name("mov", format->name)) {
+    int64_t demuxers_position = self->source.position;
+    self->movie = box_find(&self->source, self->stream, "moov");
+    self->source.position = demuxers_position;
   }
   open_demuxer(self, format);
 }

@@ -16,6 +16,7 @@ enum { OPUS_RATE = 48000 };
 typedef struct {
   reader source;
   byte_range stream;  // The part of the object that the demuxer sees.
+  byte_range movie;   // The contents of the `moov` box of an MP4 or MOV.
   bool ignores_edits;
   bool has_fragments;  // Known once a decodable track is selected.
   // Up to this place in the object, a FLAC or Ogg file is known to be one stream. That is far enough to seek to any time

@@ -11,7 +11,7 @@ enum { COUNT_AT = 4, FIRST_AT = 8, SIZE_AT = 40, BOXES_AT = 94, APERTURE_BYTES =
 static byte_range find_descriptions(container *file, unsigned track) {
   static const char *const PATH[] = {"mdia", "minf", "stbl", "stsd"};
   reader *source = &file->source;
-  byte_range movie = box_find(source, file->stream, "moov"), box = movie;
+  byte_range movie = file->movie, box = movie;
   for (unsigned passed = 0; passed <= track; passed++, movie.start = box.end) box = box_find(source, movie, "trak");
   for (size_t depth = 0; depth < FF_ARRAY_ELEMS(PATH); depth++) box = box_find(source, box, PATH[depth]);
   return box;

@@ -32,7 +32,7 @@ static byte_range find_list(reader *source, byte_range movie, uint32_t id) {
 
 static edit_list read_pieces(container *file) {
   reader *source = &file->source;
-  byte_range movie = box_find(source, file->stream, "moov"), list = find_list(source, movie, file->track->id);
+  byte_range movie = file->movie, list = find_list(source, movie, file->track->id);
   int units = number_after_times(source, box_find(source, movie, "mvhd"));
   if (box_is_empty(list) || units <= 0) return (edit_list){0};
   int time_bytes = box_enter(source, list);

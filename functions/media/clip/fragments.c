@@ -14,7 +14,7 @@ static const double BLURRED_SECONDS = 0.5;
 bool has_fragments(container *file) {
   reader *source = &file->source;
   int64_t demuxers_position = source->position;
-  bool has_some = !box_is_empty(box_find(source, box_find(source, file->stream, "moov"), "mvex"));
+  bool has_some = !box_is_empty(box_find(source, file->movie, "mvex"));
   source->position = demuxers_position;
   return has_some;
 }
@@ -103,7 +103,7 @@ static bool has_part_of_a_fragment(container *file, int64_t at) {
 // mehd has the length of the longest track, in the unit that follows the two dates of mvhd. Edit lists blur it a little.
 static bool states_later_end(container *file) {
   reader *source = &file->source;
-  byte_range movie = box_find(source, file->stream, "moov"), header = box_find(source, movie, "mvhd");
+  byte_range movie = file->movie, header = box_find(source, movie, "mvhd");
   byte_range length = box_find(source, box_find(source, movie, "mvex"), "mehd");
   if (box_is_empty(header) || box_is_empty(length)) return false;
   int date_bytes = box_enter(source, header);
