@@ -9,6 +9,7 @@
 // Which of the groups to the right and below are coded chooses a pattern of contexts. A block of one group has its own.
 enum { RIGHT_CODED = 1, BELOW_CODED = 2, BOTH_CODED = 3, LONE_GROUP = 4, PATTERNS };
 enum { GROUP = 16, CHROMA_SIGNIFICANT_CONTEXTS = 27, FLAGGED_LEVELS = 8, NO_LANE = 0x80, FLAT_WEIGHT = 16 };
+enum { SHORT_ESCAPE_BINS = 8, MAX_RICE = 4 };
 
 // A cell is 8 * x + y, and a step counts along a scan.
 static struct {
@@ -20,6 +21,7 @@ static struct {
   uint8_t largest_weights[8][4];                // Zero until they have been spread.
   hevc_scaling_list spread_lists[8][4];         // The tiles of a photo have the same ones.
   uint8_t low_bytes[GROUP], high_bytes[GROUP];  // What escape codes add to the levels of a group.
+  uint16_t short_escapes[8][1 << SHORT_ESCAPE_BINS];  // By Rice parameter and peeked bins: the value (8) | its bins (8).
   uint32_t least_mask_that_hides;  // A sign is hidden if the first and last levels are four or more steps apart.
   bool has_scaling_lists;
   int extra_depth;
@@ -47,6 +49,14 @@ static void make_scans(int log) {
   }
 }
 
+// Returns the value of the escape code that these peeked bins begin with.
+INLINE uint32_t escape_in(uint64_t peeked, int rice, int *bins) {
+  enum { MAX_ONES = 20 };
+  int ones = peeked_ones(peeked, MAX_ONES), suffix_bins = most(ones, 3) - 3 + rice;
+  *bins = ones + 1 + suffix_bins;
+  return (1 << suffix_bins) + ((uint32_t)(least(ones, 3) - 1) << rice) + peeked_number(peeked << (ones + 1), suffix_bins);
+}
+
 void hevc_residual_make_tables(void) {
   static const uint8_t LONE_CONTEXTS[4][4] = {{0, 1, 4, 5}, {2, 3, 4, 5}, {6, 6, 8, 8}, {7, 7, 8, 8}};
   ROLLED (int log = 0; log < 4; log++) make_scans(log);
@@ -55,6 +65,10 @@ void hevc_residual_make_tables(void) {
     uint8_t contexts[PATTERNS] = {x + y == 0 ? 2 : x + y < 3, most(2 - y, 0), most(2 - x, 0), 2, LONE_CONTEXTS[y][x]};
     for (int pattern = 0; pattern < PATTERNS; pattern++) tables.contexts[scan][pattern][step] = contexts[pattern];
     tables.step_of_lane[scan][4 * x + y] = step;
+  }
+  ROLLED (int i = 0, bins; i < (MAX_RICE + 1) << SHORT_ESCAPE_BINS; i++) {
+    int rice = i >> SHORT_ESCAPE_BINS, value = escape_in((uint64_t)i << (64 - SHORT_ESCAPE_BINS), rice, &bins);
+    tables.short_escapes[rice][(uint8_t)i] = bins > SHORT_ESCAPE_BINS ? PEEKED_BINS + 1 : value << 8 | bins;
   }
   ROLLED (int i = 0; i < 256 * 8; i++) {
     int from_bit = i / 8 >> i % 8;
@@ -123,25 +137,23 @@ INLINE level_flags read_level_flags(cabac *in, int count, int set) {
 
 // Reads the signs and the escape codes, which are all bypassed. Returns the signs, with the first in bit 15.
 INLINE uint32_t read_signs_and_escapes(cabac *in, int count, bool hides_sign, level_flags flags, uint32_t *all_levels) {
-  enum { MAX_ONES = 20, MAX_RICE = 4 };
   uint64_t peeked = cabac_peek(in);
-  int used = count - hides_sign, rice = 0;
+  uint32_t used = count - hides_sign, rice = 0;
   uint32_t signs = peeked_number(peeked, used) << hides_sign, sum = count + __builtin_popcount(flags.above_one);
   uint32_t escapes =
       (flags.above_one & (flags.above_one - 1)) | flags.above_two | (((1 << count) - 1) & -(1 << FLAGGED_LEVELS));
   for (; escapes != 0; escapes &= escapes - 1) {
-    int i = __builtin_ctz(escapes) & 15, ones, suffix_bins;
-    for (;; cabac_drop(in, peeked, used), peeked = cabac_peek(in), used = 0) {
-      ones = peeked_ones(peeked << used, MAX_ONES), suffix_bins = most(ones, 3) - 3 + rice;
-      if (__builtin_expect(used + ones + suffix_bins < PEEKED_BINS, true)) break;
+    uint32_t i = __builtin_ctz(escapes) & 15, flagged = 1 + (flags.above_one >> i & 1);
+    uint32_t code = tables.short_escapes[rice & 7][peeked << used >> (64 - SHORT_ESCAPE_BINS)];
+    uint32_t added = (code >> 8) + (flags.above_two >> i & 1), end = used + (uint8_t)code;
+    if (__builtin_expect(end > PEEKED_BINS, false)) {
+      int bins;
+      cabac_drop(in, peeked, used), peeked = cabac_peek(in);
+      added = escape_in(peeked, rice, &bins) + (flags.above_two >> i & 1), end = bins;
+      tables.high_bytes[i] = (added + flagged) >> 8, *all_levels |= added + flagged;
     }
-    used += ones + 1;
-    uint32_t added = (1 << suffix_bins) + ((uint32_t)(least(ones, 3) - 1) << rice) +
-                     peeked_number(peeked << used, suffix_bins) + (flags.above_two >> i & 1);
-    uint32_t level = added + 1 + (flags.above_one >> i & 1);
-    used += suffix_bins, sum += added, *all_levels |= level;
-    tables.low_bytes[i] = added, tables.high_bytes[i] = level >> 8;
-    rice += (level > 3u << rice) & (rice < MAX_RICE);
+    tables.low_bytes[i] = added, used = end, sum += added;
+    rice = least(rice + (added + flagged > 3u << rice), MAX_RICE);
   }
   cabac_drop(in, peeked, used);
   return (signs | (sum & hides_sign)) << (GROUP - count);
