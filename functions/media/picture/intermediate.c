@@ -18,7 +18,7 @@ enum { MIN_SOURCE_BYTES = 512 << 10, MIN_SOURCE_SIDE = 2560 };
 enum { SIDE = 2048, QUALITY = 97, LARGEST_SERVED = 1920 };
 
 // One function may open what another release of `thumbnail` has made, so bytes that change take a new number.
-enum { FORMAT = 3 };
+enum { FORMAT = 4 };
 
 typedef struct {
   int source_sides[AXES];  // Upright. They decide the size of a result, which must not depend on how it is made.
@@ -29,13 +29,13 @@ static bool is_a_drawing(const reader *source, const picture_info *info) {
   return strcmp(info->format, "png") == 0 && source->size < (int64_t)info->width * info->height;
 }
 
-// Text in any other format shows only once it is decoded. Few photos have as many such steps.
+// Text in any other format shows only once it is decoded. Photos have steps of half this height, but seldom from black to white.
 static bool has_hard_edges(const picture *shrunken) {
-  enum { HARD_STEP = 128, MOST_PERCENT = 1 };
+  enum { HARD_STEP = 176, SAMPLES_PER_HARD_STEP = 160 };
   const uint8_t *samples = shrunken->pixels;
   size_t count = picture_stride(shrunken) * shrunken->height, apart = 2 * shrunken->layout, steps = 0;
   for (size_t i = apart; i < count; i++) steps += abs(samples[i] - samples[i - apart]) > HARD_STEP;
-  return steps > count / 100 * MOST_PERCENT;
+  return steps > count / SAMPLES_PER_HARD_STEP;
 }
 
 // A raw file's preview may be smaller than its intermediate would be. A JPEG's would pay only after ten reads.
