@@ -8,6 +8,7 @@
 #include <lcms2.h>
 #include <math.h>
 
+#include "io/vectors.h"
 #include "picture/tone_mapping.h"
 
 enum { LEVELS = 256, LIGHT_BITS = 14, FULL_LIGHT = 1 << LIGHT_BITS, MATRIX_BITS = 12, MAX_MATRIX_GAIN = 8 };
@@ -22,6 +23,7 @@ struct colour_transform {
 
   int32_t to_light[RGB][LEVELS];
   int32_t matrix[RGB][RGB];  // From the source's light to that of sRGB's primaries.
+  int32_t shares[RGB][LEVELS][RGBA];  // Each of those lights times its column of the matrix.
   uint8_t to_level[FULL_LIGHT + 1];
 };
 
@@ -96,6 +98,10 @@ static colour_transform *unless_srgb(colour_transform *self) {
   for (int level = 0, light = 0; level < LEVELS; level++) {
     int last = fixed_light(srgb_light((level + 0.5) / 255));
     while (light <= last) self->to_level[light++] = level;
+  }
+  for (int i = 0; i < RGB * LEVELS; i++) {
+    int from = i / LEVELS, level = i % LEVELS;
+    for (int to = 0; to < RGB; to++) self->shares[from][level][to] = self->to_light[from][level] * self->matrix[to][from];
   }
   // The many profiles that are called sRGB differ by less than this.
   if (!is_near_srgb(self, 0.002)) return self;
@@ -283,11 +289,12 @@ static inline uint8_t mix(const colour_transform *self, const int32_t gains[RGB]
 
 static __attribute__((noinline)) void apply_curves(const colour_transform *self, uint8_t *pixel, size_t count,
                                                    layout layout) {
-  int32_t matrix[RGB][RGB];
-  memcpy(matrix, self->matrix, sizeof matrix);
   for (; count > 0; count--, pixel += layout) {
-    int red = self->to_light[0][pixel[0]], green = self->to_light[1][pixel[1]], blue = self->to_light[2][pixel[2]];
-    for (int c = 0; c < RGB; c++) pixel[c] = mix(self, matrix[c], red, green, blue);
+    v128_t light = wasm_i32x4_splat(1 << MATRIX_BITS >> 1);
+    UNROLLED (int c = 0; c < RGB; c++) light += wasm_v128_load(self->shares[c][pixel[c]]);
+    light = wasm_i32x4_shr(light, MATRIX_BITS);
+    uint64_t lights = wasm_u64x2_extract_lane(wasm_u16x8_min(wasm_u16x8_narrow_i32x4(light, light), wasm_i16x8_splat(FULL_LIGHT)), 0);
+    UNROLLED (int c = 0; c < RGB; c++) pixel[c] = self->to_level[(uint16_t)(lights >> 16 * c)];
   }
 }
 

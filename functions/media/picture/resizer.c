@@ -27,14 +27,18 @@ typedef struct {
 // transposed, so that a vector holds one sample of each, and all its lanes have the same weights.
 enum { GROUP_ROWS = 8, BAND_ROWS = VECTOR_BYTES, MAX_SUM_VECTORS = 4 };
 
+// With coarse weights the rows are few, and all that an output row needs are kept instead. Their pieces of this length
+// alternate, so that the engine checks one address for all of them.
+enum { PIECE_BYTES = 64 };
+
 struct resizer {
   filter across, down;
   weight_pair *pairs_across;
   size_t start, length;  // The bytes of a source row that `across` reads.
   size_t stride;         // That length in whole vectors.
-  uint8_t *group;        // Those bytes of the latest rows. Row y is at y % GROUP_ROWS.
+  uint8_t *group;        // Those bytes of the latest rows. Row y is at y % held_rows.
   v128_t *sums;          // Of the output rows that are under way. Row y is at y % most_under_way.
-  int most_under_way;
+  int held_rows, most_under_way;
   uint8_t *band, *columns, *narrowed;
   picture result;
   int rows_in, rows_out;
@@ -70,13 +74,13 @@ static int fours_of(int taps) { return (taps + FOUR - 1) / FOUR; }
 
 static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * FOUR * fours_of(self.taps); }
 
-// Whether no sum of 16 bits can overflow, with room for the rounding of these weights.
+// Whether no sum of 16 bits can overflow, with room for the rounding of these weights. A pair may wrap around.
 static bool fits_coarsely(const int16_t *weights, int taps) {
   enum { ONE = 1 << FINE_BITS, MOST_OF_A_PAIR = ONE - (2 * ONE >> COARSE_BITS), MOST_OF_ALL = ONE + ONE / 3 };
   int all = 0, largest = 0;
-  for (int t = 0; t < taps; t++) {
+  for (int t = 0, count = FOUR * fours_of(taps), before = count - APART_IN_PAIR; t < count; t++, before = t - APART_IN_PAIR + (t < APART_IN_PAIR) * count) {
     all += most(weights[t], 0);
-    largest = most(largest, most(weights[t], 0) + (t >= APART_IN_PAIR ? most(weights[t - APART_IN_PAIR], 0) : 0));
+    largest = most(largest, most(weights[t], 0) + most(weights[before], 0));
   }
   return largest <= MOST_OF_A_PAIR && all <= MOST_OF_ALL;
 }
@@ -154,13 +158,14 @@ resizer *resizer_new_blurring(resizing plan, int source_width, int source_height
   };
   self->start = self->across.first[0] * layout;
   self->length = (self->across.first[plan.width - 1] + self->across.taps) * layout - self->start;
-  self->most_under_way = most_overlapping(self->down, plan.height);
+  self->held_rows = self->down.is_coarse ? FOUR * fours_of(self->down.taps) : GROUP_ROWS;
+  self->most_under_way = self->down.is_coarse ? 0 : most_overlapping(self->down, plan.height);
   self->stride = cache_friendly_stride(self->length);
   self->sums = allocate(self->most_under_way, self->stride * MAX_SUM_VECTORS);
   size_t fours = (size_t)plan.width * fours_of(self->across.taps);
   self->pairs_across = allocate(fours, sizeof(weight_pair[2]));
   pair_weights(self->pairs_across, self->across.weights, fours, self->across.is_coarse);
-  self->group = dw_alloc(GROUP_ROWS * self->stride);
+  self->group = dw_alloc(self->held_rows * self->stride);
   self->band = dw_alloc(BAND_ROWS * self->stride);
   self->columns = dw_alloc(BAND_ROWS * (self->stride + FOUR * RGBA));
   self->narrowed = dw_alloc(BAND_ROWS * (picture_stride(&self->result) + VECTOR_BYTES));
@@ -251,34 +256,26 @@ typedef struct __attribute__((aligned(32))) {
   bool is_first;
 } blending;
 
-INLINE void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count, bool is_coarse) {
+static __attribute__((noinline)) void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count) {
   for (size_t x = 0; x < stride; x += VECTOR_BYTES) {
     v128_t pairs[GROUP_ROWS / 2][MAX_SUM_VECTORS], sums[MAX_SUM_VECTORS];
     UNROLLED (int i = 0; i < GROUP_ROWS / 2; i++) {
       const uint8_t *upper = group + (i / 2 * FOUR + i % 2) * stride + x;
-      pair_up(upper, upper + APART_IN_PAIR * stride, pairs[i], is_coarse);
+      pair_up(upper, upper + APART_IN_PAIR * stride, pairs[i], false);
     }
     for (const blending *row = rows; row < rows + count; row++) {
-      v128_t *held = row->sums + x / VECTOR_BYTES * sum_vectors(is_coarse);
-      start_sums(sums, is_coarse);
+      v128_t *held = row->sums + x / VECTOR_BYTES * MAX_SUM_VECTORS;
+      start_sums(sums, false);
       if (!row->is_first)
-        UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) sums[i] = wasm_v128_load(held + i);
-      UNROLLED (int i = 0; i < GROUP_ROWS / 2; i++) add_weighted(sums, pairs[i], row->weights + i, is_coarse);
+        UNROLLED (int i = 0; i < MAX_SUM_VECTORS; i++) sums[i] = wasm_v128_load(held + i);
+      UNROLLED (int i = 0; i < GROUP_ROWS / 2; i++) add_weighted(sums, pairs[i], row->weights + i, false);
       if (row->blended != NULL) {
-        wasm_v128_store(row->blended + x, to_bytes(sums, is_coarse));
+        wasm_v128_store(row->blended + x, to_bytes(sums, false));
       } else {
-        UNROLLED (int i = 0; i < sum_vectors(is_coarse); i++) wasm_v128_store(held + i, sums[i]);
+        UNROLLED (int i = 0; i < MAX_SUM_VECTORS; i++) wasm_v128_store(held + i, sums[i]);
       }
     }
   }
-}
-
-static __attribute__((noinline)) void blend_finely(const resizer *self, const blending *rows, int count) {
-  blend_rows(self->group, self->stride, rows, count, false);
-}
-
-static __attribute__((noinline)) void blend_coarsely(const resizer *self, const blending *rows, int count) {
-  blend_rows(self->group, self->stride, rows, count, true);
 }
 
 static __attribute__((noinline)) void blend_group(resizer *self, int top) {
@@ -293,14 +290,54 @@ static __attribute__((noinline)) void blend_group(resizer *self, int top) {
       for (int i = 0, tap = top - down.first[y]; i < GROUP_ROWS; i++, tap++) {
         weights[i] = tap >= 0 && tap < down.taps ? weights_of(down, y)[tap] : 0;
       }
-      pair_weights(row->weights, weights, GROUP_ROWS / FOUR, down.is_coarse);
+      pair_weights(row->weights, weights, GROUP_ROWS / FOUR, false);
       row->sums = self->sums + y % self->most_under_way * (self->stride / VECTOR_BYTES * MAX_SUM_VECTORS);
       row->is_first = down.first[y] >= top;
       bool is_last = down.first[y] + down.taps <= top + GROUP_ROWS;
       row->blended = is_last ? self->band + self->rows_out++ % BAND_ROWS * self->stride : NULL;
     }
-    (down.is_coarse ? blend_coarsely : blend_finely)(self, rows, count);
+    blend_rows(self->group, self->stride, rows, count);
     if (self->rows_out == band_end) narrow_band(self, band_top, band_end - band_top);
+  }
+}
+
+INLINE void blend_pieces(uint8_t *to, const uint8_t *pieces, size_t length, const weight_pair *weights, int fours) {
+  enum { VECTORS = PIECE_BYTES / VECTOR_BYTES };
+  for (size_t x = 0; x < length; x += PIECE_BYTES) {
+    v128_t sums[VECTORS][2], pairs[2];
+    UNROLLED (int i = 0; i < VECTORS; i++) start_sums(sums[i], true);
+    for (int four = 0; four < fours; four++, pieces += FOUR * PIECE_BYTES) {
+      UNROLLED (int i = 0; i < 2 * VECTORS; i++) {
+        pair_up(pieces + i * VECTOR_BYTES, pieces + i * VECTOR_BYTES + APART_IN_PAIR * PIECE_BYTES, pairs, true);
+        add_weighted(sums[i % VECTORS], pairs, weights + 2 * four + i / VECTORS, true);
+      }
+    }
+    UNROLLED (int i = 0; i < VECTORS; i++) wasm_v128_store(to + x + i * VECTOR_BYTES, to_bytes(sums[i], true));
+  }
+}
+
+// The rows stay where they are, and the weights go round.
+static __attribute__((noinline)) void blend_held_rows(const resizer *self, int y) {
+  int16_t weights[MAX_COARSE_TAPS];
+  weight_pair pairs[MAX_COARSE_TAPS / 2];
+  int rows = self->held_rows, first = self->down.first[y] % rows;
+  memcpy(weights + first, weights_of(self->down, y), (rows - first) * sizeof *weights);
+  memcpy(weights, weights_of(self->down, y) + rows - first, first * sizeof *weights);
+  pair_weights(pairs, weights, rows / FOUR, true);
+  blend_pieces(self->band + y % BAND_ROWS * self->stride, self->group, self->length, pairs, rows / FOUR);
+}
+
+static __attribute__((noinline)) void hold_row(resizer *self, const uint8_t *row, int y) {
+  size_t whole = self->length / PIECE_BYTES * PIECE_BYTES, step = (size_t)self->held_rows * PIECE_BYTES;
+  uint8_t *to = self->group + y % self->held_rows * PIECE_BYTES;
+  for (size_t x = 0; x < whole; x += PIECE_BYTES, to += step) {
+    UNROLLED (int i = 0; i < PIECE_BYTES; i += VECTOR_BYTES) wasm_v128_store(to + i, wasm_v128_load(row + x + i));
+  }
+  memcpy(to, row + whole, self->length - whole);
+  for (int height = self->result.height; self->rows_out < height && self->down.first[self->rows_out] + self->down.taps <= y + 1;) {
+    int done = self->rows_out++;
+    blend_held_rows(self, done);
+    if (done % BAND_ROWS == BAND_ROWS - 1 || done == height - 1) narrow_band(self, done - done % BAND_ROWS, done % BAND_ROWS + 1);
   }
 }
 
@@ -311,6 +348,7 @@ void resizer_push(resizer *self, const uint8_t *row) {
     memcpy(picture_row(&self->result, self->rows_out++), row + self->start, self->length);
     return;
   }
+  if (self->down.is_coarse) return hold_row(self, row + self->start, y);
   memcpy(self->group + y % GROUP_ROWS * self->stride, row + self->start, self->length);
   if (y % GROUP_ROWS == GROUP_ROWS - 1 || y == end - 1) blend_group(self, y - y % GROUP_ROWS);
 }
