@@ -30,7 +30,7 @@ static bool has_same_colours(coded_appearance ours, const AVFrame *theirs) {
 static int64_t most_pixels(const AVCodecParameters *track) { return (track->width + 128LL) * (track->height + 128); }
 
 static verdict compare(AVCodecContext *decoder, const AVCodecParameters *track, const AVPacket *packet) {
-  hevc_picture ours = {0};
+  hevc_picture ours;
   coded_bytes configuration = {track->extradata, track->extradata_size}, data = {packet->data, packet->size};
   if (!hevc_still_decode(configuration, data, most_pixels(track), HEVC_MAX_QP, &ours)) return DECLINED;
   AVFrame *theirs = av_frame_alloc();
@@ -47,7 +47,7 @@ static bool accepts_a_mutation(const AVCodecParameters *track, const AVPacket *p
   bool is_in_configuration = random() % 3 == 0;
   coded_bytes configuration = copy_of(track->extradata, track->extradata_size, is_in_configuration);
   coded_bytes data = copy_of(packet->data, packet->size, !is_in_configuration);
-  hevc_picture ours = {0};
+  hevc_picture ours;
   bool is_accepted = hevc_still_decode(configuration, data, most_pixels(track), HEVC_MAX_QP, &ours);
   hevc_still_release();
   free((void *)configuration.at);

@@ -10,7 +10,7 @@ INLINE void copy_rows(uint8_t *to, int stride, const uint8_t *from, int width, i
 }
 
 // The canvas still holds the block to the left, and the picture has those above.
-static void fetch_neighbours(const hevc_picture *picture, int plane, int x, int y, int side, int width) {
+static void fetch_neighbours(const hevc_picture *picture, int plane, int x, int y, int side) {
   uint8_t *block = hevc_canvas + canvas_offset(plane, 0, 0);
   int stride = picture->strides[plane], corner = x > 0;
   for (int top = 0; top < side; top += 8) {
@@ -18,7 +18,7 @@ static void fetch_neighbours(const hevc_picture *picture, int plane, int x, int 
       block[row * CANVAS_STRIDE - 1] = block[row * CANVAS_STRIDE + side - 1];
   }
   if (y == 0) return;
-  int reach = least(side + least(side, plane == 0 ? 32 : 16), width - x);
+  int reach = least(side + least(side, plane == 0 ? 32 : 16), stride - x);
   memcpy(block - CANVAS_STRIDE - corner, picture->planes[plane] + (y - 1) * stride + x - corner, corner + reach);
 }
 
@@ -40,7 +40,7 @@ static bool decode_block(const hevc_headers *headers, const hevc_picture *pictur
   if (headers->offsets_luma || headers->offsets_chroma)
     hevc_read_offsets(headers, x > 0 ? &unused : NULL, y > 0 ? &unused : NULL);
   ROLLED (int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {
-    fetch_neighbours(picture, plane, x >> half, y >> half, side >> half, headers->width >> half);
+    fetch_neighbours(picture, plane, x >> half, y >> half, side >> half);
   }
   if (!hevc_tree_decode(x, y)) return false;
   ROLLED (int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {

@@ -29,13 +29,13 @@ static bool decode_picture(decoder *self, bit_reader bits) {
   if (!has_tables)
     cabac_make_tables(), hevc_residual_make_tables(), hevc_prediction_make_tables(), hevc_transform_make_tables();
   has_tables = true;
-  hevc_picture *to = self->picture;
-  if (to->width != width || to->height != height) {
-    size_t area = (size_t)width * height;
-    uint8_t *luma = buffer_reserve(&pixels, area + area / 2);
-    *to = (hevc_picture){.planes = {luma, luma + area, luma + area + area / 4}, {width, width / 2, width / 2}};
-  }
-  to->width = headers->shown_width, to->height = headers->shown_height, to->colours = headers->appearance;
+  size_t area = (size_t)width * height;
+  uint8_t *luma = buffer_reserve(&pixels, area + area / 2);
+  *self->picture = (hevc_picture){headers->shown_width,
+                                  headers->shown_height,
+                                  headers->appearance,
+                                  {luma, luma + area, luma + area + area / 4},
+                                  {width, width / 2, width / 2}};
   return hevc_decode_slice(headers, rest_of(&bits), self->picture) && hevc_tree_mean_qp() <= self->max_qp;
 }
 

@@ -13,8 +13,7 @@ typedef struct {
   int strides[HEVC_PLANES];
 } hevc_picture;
 
-// `configuration` is the contents of an "hvcC" box. `picture` is zeros, or offers planes for a picture of its size.
-// If the still has another size it gets planes of the decoder's own, which are valid until the next call of either function.
+// `configuration` is the contents of an "hvcC" box. The picture is valid until the next call of either function.
 //
 // Returns false if the picture is damaged, uses a tool that phones do not, is larger than `max_pixels`, or has on
 // average a quantisation parameter above `max_qp`. A whole decoder then has the last word.

@@ -149,7 +149,6 @@ static void band_take_format(band *self, tile_format format) {
 }
 
 static void band_draw(band *self, const tile *tile, int left, int width) {
-  if (tile->planes[0] == self->planes[0].pixels + left) return;
   for (int plane = 0; plane < tile->format.planes; plane++) {
     int x = x_shift(self, plane);
     for (int y = 0; y < shift_up(self->rows, y_shift(self, plane)); y++) {
@@ -179,11 +178,6 @@ static void require_same_format(const band *self, const tile_format *format) {
   }
 }
 
-static bool takes_tiles_as_they_are(const band *self) {
-  const tile_format *format = &self->format;
-  return self->halvings == 0 && !self->is_converted && format->planes == RGB && format->chroma_x_shift && format->chroma_y_shift;
-}
-
 // Decodes the next row of tiles, if there is one.
 static bool band_next(band *self) {
   int width = self->tile_width, height = self->tile_height;
@@ -192,9 +186,6 @@ static bool band_next(band *self) {
   if (self->rows == 0) return false;
   int row = self->top / height;
   for (int column = self->wanted_columns.first; row <= self->wanted_rows.last && column <= self->wanted_columns.last; column++) {
-    if (takes_tiles_as_they_are(self) && (column + 1) * width <= self->width) {
-      tile_decoder_offer(self->decoder, self->planes, column * width, width, height);
-    }
     tile tile = tile_decode(self->decoder, self->grid.tiles[row * self->grid.columns + column]);
     tile = tile_averaged(tile, width << self->halvings, height << self->halvings, self->halvings, &self->averaged);
     if (self->format.planes == 0) band_take_format(self, tile.format);

@@ -26,7 +26,6 @@ struct tile_decoder {
   tile_shrinking shrinking;
   buffer data;
   int next_sample;
-  hevc_picture offered;
 
   AVCodecContext *hevc;
   const uint8_t *hevc_configuration;
@@ -54,14 +53,6 @@ void tile_decoder_free(tile_decoder *self) {
   }
   buffer_free(&self->data);
   free(self);
-}
-
-void tile_decoder_offer(tile_decoder *self, const picture planes[RGB], int left, int width, int height) {
-  self->offered = (hevc_picture){.width = width, .height = height};
-  for (int plane = 0; plane < RGB; plane++) {
-    self->offered.planes[plane] = planes[plane].pixels + (left >> (plane > 0));
-    self->offered.strides[plane] = picture_stride(&planes[plane]);
-  }
 }
 
 static void check(const tile_decoder *self, int status) {
@@ -166,7 +157,7 @@ static tile decode_hevc(tile_decoder *self, const heif_item *item) {
   coded_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
   coded_bytes data = {self->data.bytes, self->data.length};
   int max_qp = self->shrinking == SHRINKS_MUCH ? HEVC_MAX_QP : QP_THAT_HALVING_HIDES;
-  hevc_picture still = self->offered;
+  hevc_picture still;
   if (self->shrinking == SHRINKS_LITTLE || !hevc_still_decode(configuration, data, most_pixels(item), max_qp, &still)) {
     return decode_with_ffmpeg(self, item);
   }
@@ -257,7 +248,6 @@ tile tile_decode(tile_decoder *self, const heif_item *item) {
     dw_fail("bad_media", "%s is an unsupported HEIF picture: its item is of the type \"%s\"", source->key, item->type);
   }
   tile result = is_av1 ? decode_whole_av1(self, item) : decode_hevc(self, item);
-  self->offered = (hevc_picture){0};
   if (result.width < (int)item->width || result.height < (int)item->height) {
     heif_fail(source, "a tile is smaller than it claims");
   }

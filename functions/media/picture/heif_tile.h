@@ -35,9 +35,6 @@ typedef enum { SHRINKS_LITTLE, SHRINKS_BY_HALF, SHRINKS_MUCH } tile_shrinking;
 tile_decoder *tile_decoder_new(heif_file *file, tile_shrinking shrinking);
 void tile_decoder_free(tile_decoder *self);
 
-// The next tile may be decoded straight into these planes of 8 bits and 4:2:0, if it has just this size. That saves a copy.
-void tile_decoder_offer(tile_decoder *self, const picture planes[RGB], int left, int width, int height);
-
 // The result is at least as large as the item claims, and is valid until the next call. Of a sequence, each call gives
 // the next frame, and the decoder must be for SHRINKS_LITTLE, since frames are predicted from filtered ones.
 tile tile_decode(tile_decoder *self, const heif_item *item);
