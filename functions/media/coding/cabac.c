@@ -2,6 +2,12 @@
 
 #include "hevc/lps_ranges.h"
 
+// Section 9.3.4.3.2: the state that follows the less probable symbol.
+static const uint8_t STATE_AFTER_LPS[64] = {0,  0,  1,  2,  2,  4,  4,  5,  6,  7,  8,  9,  9,  11, 11, 12,
+                                            13, 13, 15, 15, 16, 16, 18, 18, 19, 19, 21, 21, 22, 22, 23, 24,
+                                            24, 25, 26, 26, 27, 27, 28, 29, 29, 30, 30, 30, 31, 32, 32, 33,
+                                            33, 33, 34, 34, 35, 35, 35, 36, 36, 36, 37, 37, 37, 38, 38, 63};
+
 cabac_memory cabac_state;
 
 static cabac_context context_of(int state, int probable_bin) {
@@ -12,9 +18,9 @@ static cabac_context context_of(int state, int probable_bin) {
 }
 
 void cabac_make_tables(void) {
+  enum { LAST_STATE = 62 };
   for (int i = 0; i < 2 * (LAST_STATE + 1); i++) {
     int state = i / 2, probable_bin = i % 2;
-    cabac_state.by_lowest_byte[i] = context_of(state, probable_bin);
     cabac_state.after_mps[i] = context_of(least(state + 1, LAST_STATE), probable_bin) | (uint64_t)probable_bin << 63;
     cabac_context after_lps = context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0));
     cabac_state.lps_changes[i] = (after_lps | (uint64_t)!probable_bin << 63) - cabac_state.after_mps[i];

@@ -6,13 +6,7 @@
 #include "io/vectors.h"
 
 // The range's nine bits are at the top of a word.
-enum { RANGE_SHIFT = 55, PEEKED_BINS = 48, LAST_STATE = 62 };
-
-// Section 9.3.4.3.2: the state that follows the less probable symbol.
-static const uint8_t STATE_AFTER_LPS[64] = {0,  0,  1,  2,  2,  4,  4,  5,  6,  7,  8,  9,  9,  11, 11, 12,
-                                            13, 13, 15, 15, 16, 16, 18, 18, 19, 19, 21, 21, 22, 22, 23, 24,
-                                            24, 25, 26, 26, 27, 27, 28, 29, 29, 30, 30, 30, 31, 32, 32, 33,
-                                            33, 33, 34, 34, 35, 35, 35, 36, 36, 36, 37, 37, 37, 38, 38, 63};
+enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
 
 //   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros | state (7) | MPS (1)
 //
@@ -30,7 +24,7 @@ typedef struct {
 typedef struct {
   cabac decoder;
   const uint8_t *next;  // It is seldom needed, so a copy of the decoder in registers leaves it here.
-  cabac_context contexts[512], after_mps[256], lps_changes[256], by_lowest_byte[256];
+  cabac_context contexts[512], after_mps[256], lps_changes[256];
 } cabac_memory;
 
 extern cabac_memory cabac_state;

@@ -16,7 +16,7 @@ typedef struct {
   } eights[8];
 } small_mode;
 
-uint8_t hevc_canvas[CANVAS_BYTES] __attribute__((aligned(64)));
+uint8_t hevc_canvas[CANVAS_ROWS * CANVAS_STRIDE] __attribute__((aligned(64)));
 
 static struct __attribute__((aligned(64))) {
   small_mode small_modes[2][MODES];
@@ -61,9 +61,9 @@ void hevc_prediction_make_tables(void) {
   }
 }
 
-void hevc_prediction_clear(int lanes) {
+void hevc_prediction_clear(void) {
   memset(&work, 0, sizeof work);
-  memset(hevc_canvas, 0, (size_t)lanes * CANVAS_ROWS * CANVAS_STRIDE);
+  memset(hevc_canvas, 0, sizeof hevc_canvas);
 }
 
 typedef struct {

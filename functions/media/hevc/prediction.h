@@ -18,18 +18,18 @@ INLINE v128_t counting_from(int first) {
   return wasm_i16x8_add(wasm_i16x8_const(0, 1, 2, 3, 4, 5, 6, 7), wasm_i16x8_splat(first));
 }
 
-// For each lane, the canvas holds the three planes of one coding tree block side by side, each with its neighbouring row
-// and column. Its rows are a constant apart. A prediction reads up to 32 rows below
+// The canvas holds the three planes of one coding tree block side by side, each with its neighbouring row and column.
+// It stays in the processor's first cache, and its rows are a constant apart. A prediction reads up to 32 rows below
 // the block, and uses none of those.
-enum { CANVAS_STRIDE = 256, CANVAS_ROWS = 1 + 64 + 32, CANVAS_BYTES = 1 << 19 };
-extern uint8_t hevc_canvas[CANVAS_BYTES];
+enum { CANVAS_STRIDE = 256, CANVAS_ROWS = 1 + 64 + 32 };
+extern uint8_t hevc_canvas[CANVAS_ROWS * CANVAS_STRIDE];
 
-INLINE int canvas_offset(int lane, int plane, int x, int y) {
-  return (lane * CANVAS_ROWS + y + 1) * CANVAS_STRIDE + (plane == 0 ? 32 : 80 + 64 * plane) + x;
+INLINE int canvas_offset(int plane, int x, int y) {
+  return (y + 1) * CANVAS_STRIDE + (plane == 0 ? 32 : 80 + 64 * plane) + x;
 }
 
 // The mask lets the native engine see that the block is within the memory.
-INLINE uint8_t *canvas_at(int offset) { return hevc_canvas + (offset & (CANVAS_BYTES - 1)); }
+INLINE uint8_t *canvas_at(int offset) { return hevc_canvas + (offset & 0x3FFF); }
 
 INLINE void canvas_store_4x4(uint8_t *block, v128_t pixels) {
   wasm_v128_store32_lane(block, pixels, 0);
@@ -39,7 +39,7 @@ INLINE void canvas_store_4x4(uint8_t *block, v128_t pixels) {
 }
 
 void hevc_prediction_make_tables(void);
-void hevc_prediction_clear(int lanes);
+void hevc_prediction_clear(void);
 
 // The counts say how many of the neighbours are decoded, going down and right from the block's corner.
 void hevc_predict_4x4(int at, int mode, int left_count, int upper_count, bool is_luma);

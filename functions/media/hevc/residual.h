@@ -16,13 +16,3 @@ enum { HEVC_INTER_LISTS = 4 };
 // larger than the standard allows. `qp` counts from the lowest that the depth allows.
 uint64_t hevc_read_residual_4x4(int list, hevc_scan scan, int qp);
 uint64_t hevc_read_residual(int log, int list, hevc_scan scan, int qp);
-
-// The same for a tile in one of the lanes of flag_lanes.h, which has its own coefficients. If `waits` is set, and is still set
-// afterwards, the block has only been begun, and the arithmetic decoder is free for other tiles.
-uint64_t hevc_read_residual_or_wait(int lane, int log, int list, hevc_scan scan, int qp, bool *waits);
-
-// Reads one more group in each of these lanes, and returns those whose blocks have ended.
-uint32_t hevc_read_waiting_groups(uint32_t waiting);
-
-// Gives the arithmetic decoder back to such a lane, and returns its groups.
-uint64_t hevc_resume_after_residual(int lane);

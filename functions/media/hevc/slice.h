@@ -1,13 +1,7 @@
-// Decodes the one slice of a still into its picture, a coding tree block at a time (section 7.3.8.1).
+// Walks a slice, one coding tree block at a time (sections 7.3.8.1 to 7.3.8.3).
 #pragma once
 
-#include "hevc/coding_tree.h"
 #include "hevc/still.h"
 
-// All three must stay until the picture is decoded. `hevc_slice_go_on` must come next. Returns false if it is damaged.
-bool hevc_slice_start(int lane, const hevc_headers *headers, coded_bytes data, const hevc_picture *picture);
-
-// If it was waiting, its residual must have ended.
-hevc_progress hevc_slice_go_on(int lane, bool may_wait);
-
-void hevc_slice_clear(void);
+// Any bits are valid to an arithmetic decoder. It returns false unless the code ends exactly with the picture.
+bool hevc_decode_slice(const hevc_headers *headers, coded_bytes data, const hevc_picture *picture);

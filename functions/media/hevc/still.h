@@ -13,23 +13,12 @@ typedef struct {
   int strides[HEVC_PLANES];
 } hevc_picture;
 
-// Stills are decoded side by side, which is quicker, and are taken in the order in which they were added.
-enum { HEVC_MAX_STILLS = 24 };
-
-// Whether one more may be added. That is so if none is under way or waits to be taken.
-bool hevc_stills_have_room(void);
-
-// `configuration` is the contents of an "hvcC" box. `more` is how many are still to be added after this one.
-void hevc_still_add(coded_bytes configuration, coded_bytes data, int64_t max_pixels, int max_qp, int more);
-
-// Decodes until any still has ended, unless the oldest has. Returns whether that one has.
-bool hevc_stills_work(void);
-
-// Takes the oldest, which must have ended. The picture is valid until the next still is added.
+// `configuration` is the contents of an "hvcC" box. The picture is valid until the next call of either function.
 //
 // Returns false if the picture is damaged, uses a tool that phones do not, is larger than `max_pixels`, or has on
 // average a quantisation parameter above `max_qp`. A whole decoder then has the last word.
-bool hevc_still_take(hevc_picture *picture);
+bool hevc_still_decode(coded_bytes configuration, coded_bytes data, int64_t max_pixels, int max_qp,
+                       hevc_picture *picture);
 
-// Frees the pictures and zeroes the static state, so that none of it travels with a continuation.
+// Frees the picture and zeroes the static state, so that neither travels with a continuation.
 void hevc_still_release(void);

@@ -5,7 +5,7 @@
 #include "hevc/prediction.h"
 #include "hevc/transform_pass.h"
 
-hevc_groups hevc_coefficients, hevc_lane_coefficients[HEVC_LANES];
+hevc_groups hevc_coefficients;
 
 static v128_t small_bases[2][4][2];  // Of the cosine and the sine transform, by output and by pair of inputs.
 
@@ -23,7 +23,6 @@ void hevc_transform_clear(void) {
   memset(small_bases, 0, sizeof small_bases);
   memset(&work, 0, sizeof work);
   memset(hevc_coefficients, 0, sizeof hevc_coefficients);
-  memset(hevc_lane_coefficients, 0, sizeof hevc_lane_coefficients);
 }
 
 INLINE void pass_4x4(v128_t group[2], bool is_sine, int shift) {
@@ -63,16 +62,16 @@ INLINE extent extent_of(uint64_t groups) {
   return (extent){(63 - __builtin_clzll(groups)) / 16 + 1, (31 - __builtin_clz((uint8_t)in_any_column)) / 2 + 1};
 }
 
-INLINE void first_pass(hevc_groups from, int n, extent used) {
+INLINE void first_pass(int n, extent used) {
   ROLLED (int strip = 0; strip < 2 * used.columns; strip++) {
-    pass(from, work.between, n, strip, used.rows, FIRST_SHIFT);
+    pass(hevc_coefficients, work.between, n, strip, used.rows, FIRST_SHIFT);
     UNROLLED (int i = 0; i < n / 2; i++)
-      *(volatile v128_t *)&from[(strip & 7) * 8 + i / 2][i % 2] = wasm_i8x16_splat(0);
+      *(volatile v128_t *)&hevc_coefficients[(strip & 7) * 8 + i / 2][i % 2] = wasm_i8x16_splat(0);
   }
 }
 
-INLINE void add_residual(hevc_groups from, uint8_t *block, int n, extent used) {
-  first_pass(from, n, used);
+INLINE void add_residual(uint8_t *block, int n, extent used) {
+  first_pass(n, used);
   ROLLED (int strip = 0; strip < n / 4; strip++, block += 4 * CANVAS_STRIDE) {
     pass(work.between, work.residuals, n, strip, used.columns, SECOND_SHIFT);
     ROLLED (int x = 0; x < n; x += 8) {
@@ -86,11 +85,10 @@ INLINE void add_residual(hevc_groups from, uint8_t *block, int n, extent used) {
   }
 }
 
-void hevc_add_residual(int lane, int at, int log, uint64_t groups) {
-  v128_t(*from)[2] = hevc_lane_coefficients[lane & (HEVC_LANES - 1)];
-  if (log == 3) return add_residual(from, canvas_at(at), 8, (extent){1, 1});
-  if (log == 4) return add_residual(from, canvas_at(at), 16, extent_of(groups));
-  add_residual(from, canvas_at(at), 32, extent_of(groups));
+void hevc_add_residual(int at, int log, uint64_t groups) {
+  if (log == 3) return add_residual(canvas_at(at), 8, (extent){1, 1});
+  if (log == 4) return add_residual(canvas_at(at), 16, extent_of(groups));
+  add_residual(canvas_at(at), 32, extent_of(groups));
 }
 
 // Adds the first four residuals or all eight to one row. The other plane of chroma gets zeros.
@@ -124,7 +122,7 @@ INLINE void add_4x4_to_frame(uint8_t *to, int plane, hevc_transform_kind kind, i
 }
 
 INLINE void add_to_frame(uint8_t *to, int n, extent used, int plane, int depth) {
-  first_pass(hevc_coefficients, n, used);
+  first_pass(n, used);
   ROLLED (int strip = 0; strip < n / 4; strip++, to += 4 * FRAME_STRIDE) {
     pass(work.between, work.residuals, n, strip, used.columns, SECOND_SHIFT + 8 - depth);
     UNROLLED (int is_chroma = 0; is_chroma <= (n < 32); is_chroma++) {

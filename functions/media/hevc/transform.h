@@ -7,11 +7,8 @@
 // the one at (x, y) is number  x % 4 * 4 + y % 4  of the group  x / 4 * 8 + y / 4.
 typedef v128_t hevc_groups[64][2];
 
-// So many tiles of a still are decoded at once.
-enum { HEVC_LANES = 16 };
-
 // All zeros between two blocks.
-extern hevc_groups hevc_coefficients, hevc_lane_coefficients[HEVC_LANES];
+extern hevc_groups hevc_coefficients;
 
 void hevc_transform_make_tables(void);
 void hevc_transform_clear(void);
@@ -19,7 +16,7 @@ void hevc_transform_clear(void);
 // These add the transform of the coefficients to the block at this offset of the canvas, and zero the coefficients.
 // `groups` has a bit for each group that may hold any.
 void hevc_add_residual_4x4(int at, bool is_sine);
-void hevc_add_residual(int lane, int at, int log, uint64_t groups);
+void hevc_add_residual(int at, int log, uint64_t groups);
 
 // The same for a block in a frame of a clip, of 8 or 10 bits. For either plane of chroma, `to` is the first sample of
 // Cb.

@@ -252,19 +252,7 @@ static void push_converted(band *band, decoding *decoding) {
   } while (band_next(band));
 }
 
-static void announce_tiles(const band *self) {
-  const heif_item **items = allocate(self->grid.columns * self->grid.rows, sizeof *items);
-  int count = 0;
-  for (int row = self->wanted_rows.first; row <= self->wanted_rows.last && row * self->tile_height < self->height; row++) {
-    for (int column = self->wanted_columns.first; column <= self->wanted_columns.last; column++) {
-      items[count++] = self->grid.tiles[row * self->grid.columns + column];
-    }
-  }
-  tile_decoder_expect(self->decoder, items, count);
-}
-
 static void push_frame(band *band, decoding *decoding) {
-  announce_tiles(band);
   band->top = band->wanted_rows.first * band->tile_height;
   band->rows = 0;
   band_next(band);

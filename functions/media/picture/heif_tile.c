@@ -27,11 +27,6 @@ struct tile_decoder {
   buffer data;
   int next_sample;
 
-  // Of the expected tiles, so many have been added to the stills, and so many of those taken. Their data is in a ring.
-  const heif_item **expected;
-  int expected_count, added, taken;
-  buffer data_ahead[HEVC_MAX_STILLS];
-
   AVCodecContext *hevc;
   const uint8_t *hevc_configuration;
   AVFrame *frame;
@@ -57,8 +52,6 @@ void tile_decoder_free(tile_decoder *self) {
     dav1d_close(&self->av1);
   }
   buffer_free(&self->data);
-  for (int i = 0; i < HEVC_MAX_STILLS; i++) buffer_free(&self->data_ahead[i]);
-  free(self->expected);
   free(self);
 }
 
@@ -156,47 +149,18 @@ static tile decode_next_hevc_frame(tile_decoder *self, const heif_item *item) {
   return tile_of(self->frame);
 }
 
-void tile_decoder_expect(tile_decoder *self, const heif_item **items, int count) {
-  free(self->expected);
-  self->expected = items, self->expected_count = count, self->added = self->taken = 0;
-}
-
-static bool is_hevc_still(const heif_item *item) {
-  return strcmp(item->type, "hvc1") == 0 && item->configuration.at != NULL && item->samples == NULL;
-}
-
-static void swap_data(tile_decoder *self, int number) {
-  buffer *ahead = &self->data_ahead[number % HEVC_MAX_STILLS], own = self->data;
-  self->data = *ahead, *ahead = own;
-}
-
-static void add_still(tile_decoder *self, const heif_item *item) {
-  read_next_data(self, item);
-  coded_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
-  int max_qp = self->shrinking == SHRINKS_MUCH ? HEVC_MAX_QP : QP_THAT_HALVING_HIDES;
-  hevc_still_add(configuration, (coded_bytes){self->data.bytes, self->data.length}, most_pixels(item), max_qp,
-                 self->expected_count - self->added - 1);
-  swap_data(self, self->added++);
-}
-
-// Either way it leaves the tile's data, for FFmpeg.
-static bool decode_still(tile_decoder *self, const heif_item *item, hevc_picture *still) {
-  if (self->shrinking == SHRINKS_LITTLE) return read_next_data(self, item), false;
-  if (self->added == self->taken) add_still(self, item);
-  do {
-    while (self->added < self->expected_count && is_hevc_still(self->expected[self->added]) && hevc_stills_have_room())
-      add_still(self, self->expected[self->added]);
-  } while (!hevc_stills_work());
-  swap_data(self, self->taken++);
-  return hevc_still_take(still);
-}
-
 static tile decode_hevc(tile_decoder *self, const heif_item *item) {
   if (hevc_decoder() == NULL) heif_fail(self->file->source, "this build leaves out HEVC");
   if (item->configuration.at == NULL) heif_fail(self->file->source, "a tile has no configuration");
   if (item->samples != NULL) return decode_next_hevc_frame(self, item);
+  read_next_data(self, item);
+  coded_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
+  coded_bytes data = {self->data.bytes, self->data.length};
+  int max_qp = self->shrinking == SHRINKS_MUCH ? HEVC_MAX_QP : QP_THAT_HALVING_HIDES;
   hevc_picture still;
-  if (!decode_still(self, item, &still)) return decode_with_ffmpeg(self, item);
+  if (self->shrinking == SHRINKS_LITTLE || !hevc_still_decode(configuration, data, most_pixels(item), max_qp, &still)) {
+    return decode_with_ffmpeg(self, item);
+  }
   coded_appearance colours = still.colours;
   return (tile){
       .format = {RGB, 1, 1, 8, colours.primaries, colours.transfer, colours.matrix, .full_range = colours.full_range},
@@ -283,7 +247,6 @@ tile tile_decode(tile_decoder *self, const heif_item *item) {
   if (!is_av1 && strcmp(item->type, "hvc1") != 0) {
     dw_fail("bad_media", "%s is an unsupported HEIF picture: its item is of the type \"%s\"", source->key, item->type);
   }
-  if (!is_hevc_still(item)) self->added++, self->taken++;
   tile result = is_av1 ? decode_whole_av1(self, item) : decode_hevc(self, item);
   if (result.width < (int)item->width || result.height < (int)item->height) {
     heif_fail(source, "a tile is smaller than it claims");

@@ -35,9 +35,6 @@ typedef enum { SHRINKS_LITTLE, SHRINKS_BY_HALF, SHRINKS_MUCH } tile_shrinking;
 tile_decoder *tile_decoder_new(heif_file *file, tile_shrinking shrinking);
 void tile_decoder_free(tile_decoder *self);
 
-// Names the tiles that will be asked for next, in their order, so that several can be decoded at once. It takes the array.
-void tile_decoder_expect(tile_decoder *self, const heif_item **items, int count);
-
 // The result is at least as large as the item claims, and is valid until the next call. Of a sequence, each call gives
 // the next frame, and the decoder must be for SHRINKS_LITTLE, since frames are predicted from filtered ones.
 tile tile_decode(tile_decoder *self, const heif_item *item);
