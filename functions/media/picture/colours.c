@@ -293,7 +293,8 @@ static __attribute__((noinline)) void apply_curves(const colour_transform *self,
     v128_t light = wasm_i32x4_splat(1 << MATRIX_BITS >> 1);
     UNROLLED (int c = 0; c < RGB; c++) light += wasm_v128_load(self->shares[c][pixel[c]]);
     light = wasm_i32x4_shr(light, MATRIX_BITS);
-    uint64_t lights = wasm_u64x2_extract_lane(wasm_u16x8_min(wasm_u16x8_narrow_i32x4(light, light), wasm_i16x8_splat(FULL_LIGHT)), 0);
+    light = wasm_u16x8_min(wasm_u16x8_narrow_i32x4(light, light), wasm_i16x8_splat(FULL_LIGHT));
+    uint64_t lights = wasm_u64x2_extract_lane(light, 0);
     UNROLLED (int c = 0; c < RGB; c++) pixel[c] = self->to_level[(uint16_t)(lights >> 16 * c)];
   }
 }

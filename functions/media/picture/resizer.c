@@ -78,9 +78,10 @@ static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel
 static bool fits_coarsely(const int16_t *weights, int taps) {
   enum { ONE = 1 << FINE_BITS, MOST_OF_A_PAIR = ONE - (2 * ONE >> COARSE_BITS), MOST_OF_ALL = ONE + ONE / 3 };
   int all = 0, largest = 0;
-  for (int t = 0, count = FOUR * fours_of(taps), before = count - APART_IN_PAIR; t < count; t++, before = t - APART_IN_PAIR + (t < APART_IN_PAIR) * count) {
+  for (int t = 0, count = FOUR * fours_of(taps); t < count; t++) {
+    int partner = t + APART_IN_PAIR < count ? t + APART_IN_PAIR : t + APART_IN_PAIR - count;
     all += most(weights[t], 0);
-    largest = most(largest, most(weights[t], 0) + most(weights[before], 0));
+    largest = most(largest, most(weights[t], 0) + most(weights[partner], 0));
   }
   return largest <= MOST_OF_A_PAIR && all <= MOST_OF_ALL;
 }
@@ -334,10 +335,11 @@ static __attribute__((noinline)) void hold_row(resizer *self, const uint8_t *row
     UNROLLED (int i = 0; i < PIECE_BYTES; i += VECTOR_BYTES) wasm_v128_store(to + i, wasm_v128_load(row + x + i));
   }
   memcpy(to, row + whole, self->length - whole);
-  for (int height = self->result.height; self->rows_out < height && self->down.first[self->rows_out] + self->down.taps <= y + 1;) {
-    int done = self->rows_out++;
+  int height = self->result.height;
+  while (self->rows_out < height && self->down.first[self->rows_out] + self->down.taps <= y + 1) {
+    int done = self->rows_out++, in_band = done % BAND_ROWS;
     blend_held_rows(self, done);
-    if (done % BAND_ROWS == BAND_ROWS - 1 || done == height - 1) narrow_band(self, done - done % BAND_ROWS, done % BAND_ROWS + 1);
+    if (in_band == BAND_ROWS - 1 || done == height - 1) narrow_band(self, done - in_band, in_band + 1);
   }
 }
 
