@@ -6,7 +6,7 @@
 #include "picture/vectors.h"
 
 // Weights are fixed-point numbers, of which processors multiply and add a pair in one instruction. Coarse ones are bytes,
-// which takes half as many. Their error is under that of rounding the result, unless they are many (journal 3991).
+// which takes half as many instructions. In a photo they err less than rounding does, unless they are many (journal 3991).
 enum { FINE_BITS = 14, COARSE_BITS = 7, MAX_COARSE_TAPS = 40, FILTER_RADIUS = 3 };
 
 // Taps are taken in fours, and each is paired with the next but one. Two neighbours could overflow a coarse sum.
