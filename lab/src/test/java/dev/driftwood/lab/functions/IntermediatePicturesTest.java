@@ -87,7 +87,7 @@ class IntermediatePicturesTest {
     /** As a fence or a shelf of books has. */
     @Test
     void aPhotoWithManyEdgesIsNotTakenForText() {
-        direct.ffmpeg("-i photo.png -vf drawbox=0:0:iw:ih/4:0xC0C0C0:fill,drawgrid=0:0:24:ih:0x282828:8 fence.png");
+        direct.ffmpeg("-i photo.png -vf drawbox=0:0:iw:ih/4:0xC0C0C0:fill,drawgrid=0:0:24:ih:0x383838:8 fence.png");
         direct.shell("heif-enc -q 60 -p preset=ultrafast fence.png -o fence.heic; heif-convert fence.heic fence.png");
 
         assertThat(usesIntermediate("fence.heic", "'max_side': 1080")).isTrue();
