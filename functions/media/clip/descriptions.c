@@ -11,7 +11,7 @@ enum { COUNT_AT = 4, FIRST_AT = 8, SIZE_AT = 40, BOXES_AT = 94, APERTURE_BYTES =
 static byte_range find_descriptions(container *file, unsigned track) {
   static const char *const PATH[] = {"mdia", "minf", "stbl", "stsd"};
   reader *source = &file->source;
-  byte_range movie = box_find(source, file->stream, "moov"), box = movie;
+  byte_range movie = file->movie, box = movie;
   for (unsigned passed = 0; passed <= track; passed++, movie.start = box.end) box = box_find(source, movie, "trak");
   for (size_t depth = 0; depth < FF_ARRAY_ELEMS(PATH); depth++) box = box_find(source, box, PATH[depth]);
   return box;
@@ -57,9 +57,9 @@ void read_clean_aperture(container *file) {
   if (all.end - all.start > BOXES_AT) {
     source->position = all.start + FIRST_AT;
     int64_t end = all.start + FIRST_AT + (int64_t)box_take(source, 4);
-    byte_range aperture = box_find(source, (byte_range){all.start + BOXES_AT, FFMIN(end, all.end)}, "clap");
-    source->position = aperture.start;
-    if (aperture.end - aperture.start >= APERTURE_BYTES) take_margins(file);
+    byte_range box = box_find(source, (byte_range){all.start + BOXES_AT, FFMIN(end, all.end)}, "clap");
+    source->position = box.start;
+    if (box.end - box.start >= APERTURE_BYTES) take_margins(file);
   }
   source->position = demuxers_position;
 }

@@ -51,7 +51,6 @@ keyframed_clip keyframed_clip_open(const char *key, int64_t version, bool rules_
   if (version != ANY_VERSION && version != self.version) dw_fail("not_found", "%s has been replaced since version %lld", key, (long long)version);
   self.clip = clip_open(file);
   container *opened = clip_timeline(self.clip)->file;
-  read_clean_aperture(opened);
   if (rules_out_joins && is_broadcast(opened) && broadcast_measure(opened).is_joined) broadcast_fail_joined(opened);
   self.keyframes = segments_between_keyframes(clip_timeline(self.clip));
   return self;
