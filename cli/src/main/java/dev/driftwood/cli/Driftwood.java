@@ -19,6 +19,7 @@ import dev.driftwood.cli.client.InvokeCommand;
 import dev.driftwood.cli.client.JobCommand;
 import dev.driftwood.cli.client.KeyCommand;
 import dev.driftwood.cli.client.NoticeCommand;
+import dev.driftwood.cli.client.OriginCommand;
 import dev.driftwood.cli.client.PresetCommand;
 import dev.driftwood.cli.client.PutCommand;
 import dev.driftwood.cli.client.ReviveCommand;
@@ -82,6 +83,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PutCommand.class,
             GetCommand.class,
             UndeleteCommand.class,
+            OriginCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             BuildCommand.class,

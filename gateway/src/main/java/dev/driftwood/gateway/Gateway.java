@@ -13,6 +13,7 @@ import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
+import dev.driftwood.gateway.api.OriginEndpoints;
 import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.gateway.api.RevivalEndpoints;
 import dev.driftwood.gateway.api.ShardSurveys;
@@ -37,6 +38,7 @@ import dev.driftwood.gateway.render.RenditionEndpoints;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
+import dev.driftwood.gateway.s3.S3OriginClient;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.failure.FailureSearch;
 import dev.driftwood.invocation.home.HomeMachine;
@@ -91,6 +93,7 @@ public final class Gateway implements AutoCloseable {
             TriggerService triggers,
             NoticeService notices,
             Secrets secrets,
+            S3OriginClient origins,
             AdmissionController admission,
             Supplier<Readiness> readiness,
             Supplier<String> scrapeMetrics) {}
@@ -124,6 +127,7 @@ public final class Gateway implements AutoCloseable {
                         new ImgproxyEndpoints(renditions, settings.imgproxy(), node.store()).endpoints(),
                         renditions.endpoints(),
                         new BucketEndpoints(node.store()).endpoints(),
+                        new OriginEndpoints(node.store(), node.origins(), settings.credentials()).endpoints(),
                         new FunctionEndpoints(node.functions().functions(), settings.fetchHosts()).endpoints(),
                         new SecretEndpoints(node.secrets()).endpoints(),
                         Stream.of(Trigger.Kind.values())

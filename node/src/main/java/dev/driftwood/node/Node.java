@@ -9,11 +9,13 @@ import dev.driftwood.gateway.ClientPort;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.keys.AccessKeys;
+import dev.driftwood.gateway.outside.AllowedHosts;
 import dev.driftwood.gateway.outside.ClusterPorts;
 import dev.driftwood.gateway.outside.FetchSender;
 import dev.driftwood.gateway.outside.OutboundHttp;
 import dev.driftwood.gateway.outside.Secrets;
 import dev.driftwood.gateway.outside.WebhookSender;
+import dev.driftwood.gateway.s3.S3OriginClient;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.notice.NoticeService;
 import dev.driftwood.invocation.trigger.TriggerService;
@@ -38,6 +40,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +54,8 @@ final class Node implements AutoCloseable {
 
     /** When the whole cluster stops at once, nobody is left to take the lead. */
     private static final Duration RESIGNING_WAIT = Duration.ofSeconds(2);
+
+    private static final Duration LAG_OF_A_BUSY_NODE = Duration.ofMillis(5);
 
     private static final Duration RETIRED_FILES_INTERVAL = Duration.ofMinutes(1);
 
@@ -106,6 +111,19 @@ final class Node implements AutoCloseable {
         var ownPorts = new ClusterPorts(
                 () -> maps.current().members().stream().map(Member::address).toList(),
                 config.gateway().address().getPort());
+        var origins = new S3OriginClient(
+                own(new OutboundHttp(
+                        new AllowedHosts("an origin", List.of(), AllowedHosts.PRIVATE),
+                        ownPorts.listeningAt(List.of(
+                                config.gateway().address(),
+                                config.transport().listen().resolve())))),
+                config.transport().secret(),
+                InstantSource.system());
+        store.origins()
+                .readWith(
+                        origins,
+                        () -> admission.hasLatelyQueued()
+                                || transport.lag().recent().compareTo(LAG_OF_A_BUSY_NODE) > 0);
         var secrets = new Secrets(store.catalog(), config.transport().secret());
         var fetches = new FetchSender(own(new OutboundHttp(config.gateway().fetchHosts(), ownPorts)), secrets);
         functions = own(new InvocationService(config.functions(), cluster, fetches, meters));
@@ -145,6 +163,7 @@ final class Node implements AutoCloseable {
                 triggers,
                 notices,
                 secrets,
+                origins,
                 admission,
                 health::readiness,
                 meters::scrape);

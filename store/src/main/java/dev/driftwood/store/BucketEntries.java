@@ -16,6 +16,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.OriginRecord;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.time.Duration;
 import java.time.Instant;
@@ -87,6 +88,9 @@ record BucketEntries(Catalog catalog) implements BucketIds {
         return snapshot.revisionFor(BUCKETS, bucket).toBuilder()
                 .setNameFreedInEra(record.map(BucketRecord::getNameFreedInEra).orElse(0))
                 .setIsExclusive(record.map(BucketRecord::getIsExclusive).orElse(true))
+                .setOrigin(record.flatMap(BucketOrigins::followedBy)
+                        .map(OriginRecord::getId)
+                        .orElse(0L))
                 .build();
     }
 

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -41,11 +42,18 @@ public final class BucketVersioning {
     private final Catalog catalog;
     private final ShardClient shards;
     private final StagedRowResolver rows;
+    private final BiConsumer<ObjectName, Deadline> copyFromOrigin;
 
     /** A version, or else the common prefix that {@code key} is. */
     public record Entry(String key, Optional<ObjectVersion> version) {}
 
-    BucketVersioning(ObjectCalls store, Catalog catalog, ShardClient shards, StagedRowResolver rows) {
+    BucketVersioning(
+            ObjectCalls store,
+            Catalog catalog,
+            ShardClient shards,
+            StagedRowResolver rows,
+            BiConsumer<ObjectName, Deadline> copyFromOrigin) {
+        this.copyFromOrigin = copyFromOrigin;
         this.store = store;
         this.catalog = catalog;
         this.shards = shards;
@@ -109,6 +117,9 @@ public final class BucketVersioning {
 
     /** The version or the delete marker that has this id. */
     public Optional<ObjectVersion> open(ObjectName name, long id, Deadline deadline) {
+        if (id == 0) {
+            copyFromOrigin.accept(name, deadline);
+        }
         return KeyState.of(
                         name,
                         locate(

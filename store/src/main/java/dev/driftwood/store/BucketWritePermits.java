@@ -18,6 +18,7 @@ import dev.driftwood.store.write.BucketGate.Pass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** The writers' side of the protocol in {@link Buckets}: a pass comes only from a state in which the bucket is open. */
 final class BucketWritePermits implements BucketGate {
@@ -30,7 +31,11 @@ final class BucketWritePermits implements BucketGate {
     private final BucketEntries entries;
     private final BucketIndexes indexes;
 
-    BucketWritePermits(Catalog catalog, BucketIndexes indexes) {
+    private final BiConsumer<ObjectName, Deadline> copier;
+
+    /** @param copier see {@link Pass#copyFromOrigin} */
+    BucketWritePermits(Catalog catalog, BucketIndexes indexes, BiConsumer<ObjectName, Deadline> copier) {
+        this.copier = copier;
         this.indexes = indexes;
         this.catalog = catalog;
         this.entries = new BucketEntries(catalog);
@@ -106,6 +111,11 @@ final class BucketWritePermits implements BucketGate {
         @Override
         public Optional<SegmentRevision> admittedBy() {
             return Optional.of(revision);
+        }
+
+        @Override
+        public void copyFromOrigin(String name, Deadline deadline) {
+            copier.accept(ObjectName.parse(name), deadline);
         }
 
         @Override

@@ -14,6 +14,7 @@ import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.origin.Origins;
 import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.wire.LifecycleRules;
 import java.io.IOException;
@@ -100,6 +101,8 @@ public interface ObjectStore extends ObjectCalls {
     boolean setLifecycle(String bucket, Optional<LifecycleRules> rules, Deadline deadline);
 
     BucketVersioning versioning();
+
+    Origins origins();
 
     /**
      * The condition under which a write directly follows that version or delete marker, however late it is applied. Nothing if

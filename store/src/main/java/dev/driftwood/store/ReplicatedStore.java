@@ -15,6 +15,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.catalog.LeaseTree;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
@@ -48,6 +49,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.origin.Origins;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.FileService;
@@ -108,6 +110,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final PeriodicTask staleRows;
     private final BucketLifecycles lifecycles;
     private final BucketVersioning versioning;
+    private final Origins origins;
     private final LifecycleEnforcer enforcer;
     private final PeriodicTask expiry;
     private final PeriodicTask catalogRepair;
@@ -181,7 +184,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(new EmptinessCheck(listed), catalog);
         lifecycles = new BucketLifecycles(catalog, shards, InstantSource.system());
-        versioning = new BucketVersioning(this, catalog, shards, rows);
+        versioning = new BucketVersioning(this, catalog, shards, rows, this::copyFromOrigin);
         var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
         expiry = new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer);
@@ -193,10 +196,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters));
         sizes = new ShardSizes(shards, MonotonicClock.SYSTEM);
         sizing = new PeriodicTask("store-sizes", ShardSizes.INTERVAL, sizes);
-        var permits = new BucketWritePermits(catalog, indexes);
+        var permits = new BucketWritePermits(catalog, indexes, this::copyFromOrigin);
         var dates = new VerifiedWallClock(InstantSource.system(), MonotonicClock.SYSTEM, time);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
+        origins = new Origins(new Origins.Node(this, transport, groups, maps::current, shards, MonotonicClock.SYSTEM));
 
         turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
         turns.serve();
@@ -244,6 +248,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         usage.start();
         sizing.start();
         listings.start();
+        origins.start();
         readers.remote().start();
     }
 
@@ -254,17 +259,32 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public KeyState lookUp(ObjectName name, Deadline deadline) {
-        return versions.open(name, deadline);
+        CatalogSnapshot before = catalog.lastKnown();
+        KeyState state = versions.open(name, deadline);
+        return state.current().isEmpty() && origins.mayHaveArrived(name, before, deadline)
+                ? versions.open(name, deadline)
+                : state;
+    }
+
+    private void copyFromOrigin(ObjectName name, Deadline deadline) {
+        origins.copy(name, deadline);
+    }
+
+    @Override
+    public Origins origins() {
+        return origins;
     }
 
     @Override
     public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline) {
+        origins.copy(name, deadline);
         return turns.take(name, turn, () -> lookUp(name, deadline));
     }
 
     @Override
     public TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline) {
+        origins.copy(name, deadline);
         return turns.joinAppends(name, turn, length, beside, () -> lookUp(name, deadline));
     }
 
@@ -462,7 +482,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public BucketRemoval deleteBucket(String bucket, Deadline deadline) {
-        return buckets.delete(bucket, deadline);
+        return origins.showsAnObject(bucket, deadline) ? BucketRemoval.NOT_EMPTY : buckets.delete(bucket, deadline);
     }
 
     @Override
@@ -488,6 +508,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         catalogRepair.close();
         usage.close();
         sizing.close();
+        origins.close();
         listings.close();
         upkeep.close();
         // A successor in this process has a pool of its own.

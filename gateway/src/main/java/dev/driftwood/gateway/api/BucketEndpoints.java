@@ -101,6 +101,7 @@ public record BucketEndpoints(ObjectStore store) {
             if (!store.bucketExists(call.variable(), deadline)) {
                 throw noSuchBucket(call);
             }
+            OriginEndpoints.requireNoOrigin(store, call.variable());
             ScanPage page = store.listings().scan(call.variable(), prefix, limit, cursor, deadline);
             List<Found> objects = page.objects().stream()
                     .map(object -> new Found(
@@ -150,7 +151,7 @@ public record BucketEndpoints(ObjectStore store) {
         return ObjectName.checkBucket(call.variable());
     }
 
-    private static RequestFailure noSuchBucket(Endpoint.Call call) {
+    static RequestFailure noSuchBucket(Endpoint.Call call) {
         return ErrorCode.NO_SUCH_BUCKET.because("No bucket is named '" + call.variable() + "'.");
     }
 }

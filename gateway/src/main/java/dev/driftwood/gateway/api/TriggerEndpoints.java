@@ -105,6 +105,9 @@ public final class TriggerEndpoints {
         if (!store.bucketExists(wanted.bucket(), Api.deadline())) {
             throw ErrorCode.INVALID_ARGUMENT.because("No bucket is named '" + wanted.bucket() + "'; make it first.");
         }
+        if (isJob || wanted.coversExisting()) {
+            OriginEndpoints.requireNoOrigin(store, wanted.bucket());
+        }
         TriggerDefinition definition = wanted.applyTo(
                         TriggerDefinition.newBuilder().setAccessKey(caller.account()))
                 .build();

@@ -66,6 +66,11 @@ public record Credentials(
         return ByteBuffer.wrap(mac("fingerprint")).getLong();
     }
 
+    /** Whether these S3 keys are the owner's, or derived from them. */
+    public boolean accepts(String otherAccessKey, String otherSecretKey) {
+        return (otherAccessKey.equals(accessKey) ? this : derive(otherAccessKey)).secretKey.equals(otherSecretKey);
+    }
+
     Credentials derive(String otherAccessKey) {
         String secret = HexFormat.of().formatHex(mac("key " + otherAccessKey), 0, SECRET_BYTES);
         return new Credentials(otherAccessKey + "." + secret, otherAccessKey, secret);

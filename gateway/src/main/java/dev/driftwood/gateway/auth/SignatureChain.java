@@ -11,7 +11,7 @@ import java.util.HexFormat;
  */
 final class SignatureChain {
     private static final String HMAC = "HmacSHA256";
-    private static final String EMPTY_SHA256 = SignatureHashes.sha256Hex(new byte[0]);
+    static final String EMPTY_SHA256 = SignatureHashes.sha256Hex(new byte[0]);
 
     private final byte[] signingKey;
     private final String timeAndScope;
@@ -30,6 +30,10 @@ final class SignatureChain {
         verify(signature, SignatureV4.ALGORITHM, timeAndScope, sha256);
     }
 
+    String signRequest(String sha256) {
+        return sign(SignatureV4.ALGORITHM, timeAndScope, sha256);
+    }
+
     void verifyPolicy(String policy, String signature) throws RequestFailure {
         verify(signature, policy);
     }
@@ -42,10 +46,14 @@ final class SignatureChain {
         verify(signature, SignatureV4.ALGORITHM + "-TRAILER", timeAndScope, previous, sha256);
     }
 
+    private String sign(String... lines) {
+        return HexFormat.of()
+                .formatHex(SignatureHashes.hmac(
+                        HMAC, signingKey, String.join("\n", lines).getBytes(UTF_8)));
+    }
+
     private void verify(String signature, String... lines) throws RequestFailure {
-        byte[] expected =
-                SignatureHashes.hmac(HMAC, signingKey, String.join("\n", lines).getBytes(UTF_8));
-        if (!SignatureHashes.matches(signature, HexFormat.of().formatHex(expected))) {
+        if (!SignatureHashes.matches(signature, sign(lines))) {
             throw SignatureHashes.wrongSignature();
         }
         previous = signature;

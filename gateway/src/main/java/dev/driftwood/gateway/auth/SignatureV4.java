@@ -45,7 +45,7 @@ record SignatureV4(
     static final String PROXYS_HEADER = "x-amz-cf-id";
 
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
-    private static final DateTimeFormatter TIMESTAMP =
+    static final DateTimeFormatter TIMESTAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final Pattern CREDENTIAL = Pattern.compile("(.+)/(\\d{8}/[^/]*/[^/]+/aws4_request)");
     private static final Pattern HEADER_NAME = Pattern.compile("[\\w!#$%&'*+.^`|~-]+");

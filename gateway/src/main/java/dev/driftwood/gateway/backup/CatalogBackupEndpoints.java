@@ -18,6 +18,7 @@ import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.GrantsExceededException;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.BucketLifecycles;
+import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.BucketSettings;
 import dev.driftwood.store.BucketVersioning;
 import dev.driftwood.store.ObjectStore;
@@ -88,9 +89,16 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
         Deadline deadline = Api.deadline();
         CatalogSnapshot catalog = store.catalog().latest(deadline);
         var entries = new ArrayList<Entry>();
+        // A backup has the objects of a bucket's origin, and must not have its keys.
         BucketSettings.bucketsIn(catalog)
-                .forEach(bucket -> entries.add(
-                        new Entry(BUCKETS, bucket.name(), bucket.value().toByteString(), "")));
+                .forEach(bucket -> entries.add(new Entry(
+                        BUCKETS,
+                        bucket.name(),
+                        bucket.value().toBuilder()
+                                .removeSettings(BucketOrigins.SETTING)
+                                .build()
+                                .toByteString(),
+                        "")));
         functions
                 .list(catalog)
                 .forEach(function -> entries.add(new Entry(

@@ -2,6 +2,7 @@ package dev.driftwood.gateway.outside;
 
 import dev.driftwood.invocation.outside.HttpUrl;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -24,6 +25,7 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,10 @@ public final class OutboundHttp implements AutoCloseable {
     private static final int MAX_CONNECTIONS_TO_A_HOST = 1024;
     private static final int MAX_REPLY_HEADERS = 100;
     private static final int MAX_LINE_BYTES = 8 << 10;
+    private static final RequestConfig PLAIN = RequestConfig.custom()
+            .setAuthenticationEnabled(false)
+            .setProtocolUpgradeEnabled(false)
+            .build();
 
     /** Its message says what happened, and quotes nothing that the other side sent. */
     static final class Unanswered extends IOException {
@@ -52,7 +58,8 @@ public final class OutboundHttp implements AutoCloseable {
         }
     }
 
-    private static final class ForbiddenAddress extends UnknownHostException {}
+    /** A host has an address that no request may go to. */
+    public static final class ForbiddenAddress extends UnknownHostException {}
 
     interface Reader<T> {
         /** What it leaves unread is dropped with the connection. */
@@ -82,6 +89,21 @@ public final class OutboundHttp implements AutoCloseable {
         var request = new HttpUriRequestBase(method, url.uri());
         request.setHeader(INVOCATION_HEADER, invocation);
         return request;
+    }
+
+    /** For the owner, who needs no list of hosts, and whose reply may take any time. Cancel the request unless its reply is read to the end. */
+    public ClassicHttpResponse open(HttpUriRequestBase request, Duration longestSilence) throws IOException {
+        Timeout limit = Timeout.ofMilliseconds(Math.max(1, longestSilence.toMillis()));
+        request.setConfig(RequestConfig.copy(PLAIN).setResponseTimeout(limit).build());
+        var headless = new CompletableFuture<>().orTimeout(longestSilence.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = headless.exceptionally(_ -> request.cancel());
+        try {
+            return client().executeOpen(null, request, null);
+        } catch (CancellationException e) {
+            throw new InterruptedIOException(e.getMessage());
+        } finally {
+            headless.complete(null);
+        }
     }
 
     /** The patience covers all of it, from the wait for a connection to the reader's end. */
@@ -128,10 +150,7 @@ public final class OutboundHttp implements AutoCloseable {
                             .build());
             http = HttpClients.custom()
                     .setConnectionManager(connections.build())
-                    .setDefaultRequestConfig(RequestConfig.custom()
-                            .setAuthenticationEnabled(false)
-                            .setProtocolUpgradeEnabled(false)
-                            .build())
+                    .setDefaultRequestConfig(PLAIN)
                     .setUserAgent("Driftwood")
                     .evictIdleConnections(TimeValue.ofSeconds(30))
                     .disableRedirectHandling()

@@ -3,6 +3,7 @@ package dev.driftwood.gateway.route;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.store.object.InvalidNameException;
+import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.object.StoreException;
 
 /** Words what the store throws. Each error says whether a write may still apply. */
@@ -13,6 +14,10 @@ public final class StoreFailures {
     public static RequestFailure explain(RuntimeException thrown) {
         String cause = " (" + thrown.getMessage() + ")";
         return switch (thrown) {
+            case StoreException.Unavailable _
+            when thrown.getCause() instanceof OriginFailure origin ->
+                ErrorCode.ORIGIN_UNAVAILABLE.because("The bucket's origin is needed, but " + origin.getMessage()
+                        + ". If this was a write, it was not applied and never will be.");
             case StoreException.Unavailable _, StoreException.VersionGone _ ->
                 ErrorCode.SERVICE_UNAVAILABLE.because(
                         "Too few replicas answered. If this was a write, it was not applied and never will be."

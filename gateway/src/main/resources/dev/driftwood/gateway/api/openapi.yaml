@@ -895,6 +895,45 @@ paths:
                 properties: {state: {enum: [succeeded, failed, pending]}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/origins/{bucket}:
+    parameters:
+      - {name: bucket, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: put_origin
+      summary: Have the bucket follow a bucket in another S3 store. Returns once every node serves that one's objects
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [endpoint, bucket, access_key, secret_key]
+              properties:
+                endpoint: {type: string, description: A URL without a path}
+                bucket: {type: string}
+                region: {type: [string, "null"], default: us-east-1}
+                access_key: {type: string}
+                secret_key: {type: string}
+                copy_rest: {type: boolean, default: false}
+                bytes_per_second: {type: [integer, "null"], minimum: 1, description: Limits copy_rest}
+                fire_triggers: {type: boolean, default: false}
+      responses:
+        "200": {$ref: "#/components/responses/Origin"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: find_origin
+      summary: The bucket's origin, and how far the copy has got
+      responses:
+        "200": {$ref: "#/components/responses/Origin"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_origin
+      summary: Forget the origin. Objects that have not been copied can then no longer be read here
+      responses:
+        "204": {description: The bucket has no origin}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/buckets/{bucket}/index:
     parameters:
       - {name: bucket, in: path, required: true, schema: {type: string}}
@@ -1222,6 +1261,39 @@ components:
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
 
   responses:
+    Origin:
+      description: The counts are those of the last whole pass through the origin's listing, or of the first so far
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [state, endpoint, bucket, objects, copied, changed_here, failed, failures]
+            properties:
+              state: {enum: [following, copying, done]}
+              endpoint: {type: string}
+              bucket: {type: string}
+              region: {type: string}
+              copy_rest: {type: boolean}
+              bytes_per_second: {type: [integer, "null"]}
+              fire_triggers: {type: boolean}
+              passes: {type: integer, description: That have ended}
+              listed_in_this_pass: {type: integer}
+              objects: {type: integer, description: "Each is copied, changed here or failed"}
+              copied: {type: integer, description: Here with the origin's ETag and size}
+              copied_bytes: {type: integer}
+              changed_here: {type: integer, description: Written or deleted here}
+              failed: {type: integer}
+              failures:
+                type: array
+                maxItems: 100
+                items:
+                  type: object
+                  required: [key, reason]
+                  properties:
+                    key: {type: string}
+                    reason: {type: string}
+              stalled: {type: [string, "null"], description: Why the copy stands still}
     Indexes:
       description: The bucket's mode and its indexes
       content:

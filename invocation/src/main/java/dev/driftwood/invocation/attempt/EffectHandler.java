@@ -18,6 +18,7 @@ import dev.driftwood.invocation.tracing.PhaseTimes.Phase;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.object.StoreException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -148,6 +149,14 @@ public record EffectHandler(
             committer.coordinator().block(attempt, unavailable.blocked());
             return new CommitOutcome.Stopped("a shard is unavailable");
         } catch (StoreException failure) {
+            if (OriginFailure.behind(failure).isPresent()) {
+                return committer
+                        .coordinator()
+                        .fail(
+                                attempt,
+                                PermanentFailureException.originUnavailable(failure)
+                                        .fault());
+            }
             committer
                     .coordinator()
                     .block(attempt, HomeClient.blockedAtAnotherShard(failure).orElseThrow(() -> failure));

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -12,6 +13,7 @@ import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +21,24 @@ import java.util.function.Supplier;
 
 /** Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard. */
 record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience, PageSource pages) {
+
+    private static final int COPIES_AT_ONCE = 32;
+
     EffectAnswer answerWithin(Grants grants, Effect.List list) {
-        return list.asFolder() ? new FolderListing(grants, this).answer(list) : answer(list);
+        return list.asFolder() ? new FolderListing(grants, this).answer(list) : withVersions(list);
+    }
+
+    /** An object that is only at its bucket's origin has no version yet, so it is copied first. */
+    private EffectAnswer withVersions(Effect.List list) {
+        EffectAnswer answer = answer(list);
+        List<ObjectName> missing = answer instanceof EffectAnswer.Listing(var entries)
+                ? entries.stream()
+                        .filter(entry -> entry.version() == ObjectVersion.NOT_COPIED)
+                        .map(entry -> ObjectName.parse(entry.key()))
+                        .toList()
+                : List.of();
+        Concurrently.forEach(missing, COPIES_AT_ONCE, name -> store.lookUp(name, patience.get()));
+        return missing.isEmpty() ? answer : answer(list);
     }
 
     EffectAnswer answer(Effect.List list) {

@@ -52,6 +52,10 @@ public final class PermanentFailureException extends Exception {
         return of("disk_full", String.valueOf(full.getMessage()));
     }
 
+    static PermanentFailureException originUnavailable(StoreException failure) {
+        return of("origin_unavailable", String.valueOf(failure.getMessage()));
+    }
+
     public static PermanentFailureException undelivered() {
         return of("rendition_undelivered", "the node that asked for the rendition did not take it");
     }

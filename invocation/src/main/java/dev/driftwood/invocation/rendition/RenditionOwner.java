@@ -7,6 +7,7 @@ import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.RenditionPiece;
 import dev.driftwood.invocation.wire.RenditionReply;
+import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.object.StoreException;
 import java.util.Optional;
 
@@ -50,8 +51,11 @@ final class RenditionOwner {
             reply.setPiece(current.isPresent() ? current.get() : computeOnce(order, work));
         } catch (RenditionException failure) {
             reply.setFault(failure.toWire());
-        } catch (StoreException _) {
-            reply.setFault(RenditionException.unavailable("An object that the function reads cannot be reached.")
+        } catch (StoreException failure) {
+            reply.setFault(RenditionException.unavailable(
+                            OriginFailure.behind(failure).isPresent()
+                                    ? "The origin of an object that the function reads is unavailable."
+                                    : "An object that the function reads cannot be reached.")
                     .toWire());
         }
         return reply.build();

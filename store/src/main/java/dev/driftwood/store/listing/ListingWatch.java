@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Lists on both sides of one moment, and tells what has been deleted around it. For one caller.
@@ -34,13 +35,20 @@ public final class ListingWatch implements PageSource {
     private final Listings.Node node;
     private final Lister lister;
     private final BiConsumer<String, Deadline> beforeListing;
+    private final UnaryOperator<Pages> withOrigins;
     private final ShardScanner scanner;
     private final Map<Stretch, Visit> firstVisits = new ConcurrentHashMap<>();
     private volatile boolean mustGiveWay;
     private int visitedBeforeTheMoment;
 
     /** @param beforeListing is given the bucket */
-    ListingWatch(Listings.Node node, Lister lister, Optional<Round> own, BiConsumer<String, Deadline> beforeListing) {
+    ListingWatch(
+            Listings.Node node,
+            Lister lister,
+            Optional<Round> own,
+            BiConsumer<String, Deadline> beforeListing,
+            UnaryOperator<Pages> withOrigins) {
+        this.withOrigins = withOrigins;
         this.node = node;
         this.lister = lister;
         this.beforeListing = beforeListing;
@@ -51,7 +59,9 @@ public final class ListingWatch implements PageSource {
     @Override
     public Listing list(Listing.Request request, Deadline deadline) {
         beforeListing.accept(request.bucket(), deadline);
-        return lister.listThrough(this::scan, request, deadline);
+        return withOrigins
+                .apply((page, until) -> lister.listThrough(this::scan, page, until))
+                .list(request, deadline);
     }
 
     @Override

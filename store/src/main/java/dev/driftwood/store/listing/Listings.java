@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ public final class Listings implements PageSource, AutoCloseable {
     private final MissingFolders missingFolders = new MissingFolders();
     private final MonotonicClock clock;
     private final List<PeriodicTask> tasks;
+    private volatile UnaryOperator<PageSource.Pages> withOrigins = UnaryOperator.identity();
 
     /** The parts of a node that listings are made from. */
     public record Node(
@@ -109,8 +111,21 @@ public final class Listings implements PageSource, AutoCloseable {
         return indexes;
     }
 
+    /** Call it once, before the node starts. Every listing then shows what this makes of the shards' pages. */
+    public void addOrigins(UnaryOperator<PageSource.Pages> merger) {
+        withOrigins = merger;
+    }
+
+    public KnownKeys knownKeys() {
+        return new KnownKeys(lister, node);
+    }
+
     @Override
     public Listing list(Listing.Request request, Deadline deadline) {
+        return withOrigins.apply(this::listShards).list(request, deadline);
+    }
+
+    private Listing listShards(Listing.Request request, Deadline deadline) {
         renewLeaseIfIndexed(request.bucket(), deadline);
         return indexes.readyFor(request.bucket() + "/" + request.prefix()).isPresent()
                 ? lister.list(request, deadline)
@@ -119,7 +134,7 @@ public final class Listings implements PageSource, AutoCloseable {
 
     /** @param own the round that lists, once it has staged its rows */
     public ListingWatch watch(Optional<Round> own) {
-        return new ListingWatch(node, lister, own, this::renewLeaseIfIndexed);
+        return new ListingWatch(node, lister, own, this::renewLeaseIfIndexed, withOrigins);
     }
 
     /** Whether a listing of the prefix is expected to need only the shards of its keys. */

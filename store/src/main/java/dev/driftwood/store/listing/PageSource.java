@@ -7,6 +7,11 @@ import java.util.function.Predicate;
 
 /** Makes pages of listings. Calls that cannot finish throw a {@code StoreException}. */
 public interface PageSource {
+
+    /** {@link PageSource#list} alone. */
+    interface Pages {
+        Listing list(Listing.Request request, Deadline deadline);
+    }
     /** Shows every write that was saved before the call began, or before its walk did. */
     Listing list(Listing.Request request, Deadline deadline);
 

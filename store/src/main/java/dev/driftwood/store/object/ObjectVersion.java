@@ -20,6 +20,9 @@ public record ObjectVersion(
         Metadata metadata,
         Place place) {
 
+    /** In a listing, the number of an object that is only at its bucket's origin. Opening it gives it a number. */
+    public static final long NOT_COPIED = Long.MAX_VALUE;
+
     /**
      * Where a version stands among those that its key keeps.
      *

@@ -20,7 +20,8 @@ public record PutRequest(
         Supplier<Map<String, String>> trailer,
         Optional<Original> original,
         List<String> keptAttributes,
-        Optional<String> etag) {
+        Optional<String> etag,
+        Optional<OriginCopy> copy) {
     private static final Supplier<Map<String, String>> NO_TRAILER = Map::of;
 
     public PutRequest(
@@ -29,7 +30,7 @@ public record PutRequest(
             Condition condition,
             Supplier<Map<String, String>> trailer,
             Optional<Original> original) {
-        this(name, metadata, condition, trailer, original, List.of(), original.map(Original::etag));
+        this(name, metadata, condition, trailer, original, List.of(), original.map(Original::etag), Optional.empty());
     }
 
     public PutRequest(ObjectName name, Metadata metadata, Condition condition, Supplier<Map<String, String>> trailer) {
@@ -41,10 +42,14 @@ public record PutRequest(
     }
 
     public PutRequest keeping(String attribute) {
-        return new PutRequest(name, metadata, condition, trailer, original, List.of(attribute), etag);
+        return new PutRequest(name, metadata, condition, trailer, original, List.of(attribute), etag, copy);
     }
 
     public PutRequest withEtag(String kept) {
-        return new PutRequest(name, metadata, condition, trailer, original, keptAttributes, Optional.of(kept));
+        return new PutRequest(name, metadata, condition, trailer, original, keptAttributes, Optional.of(kept), copy);
+    }
+
+    public PutRequest as(OriginCopy from) {
+        return new PutRequest(name, metadata, condition, trailer, original, keptAttributes, etag, Optional.of(from));
     }
 }

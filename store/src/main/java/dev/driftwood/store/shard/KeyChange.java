@@ -79,12 +79,26 @@ final class KeyChange {
         if (write.getNoSuchBucket()) {
             return Optional.of(new WriteResult.Rejected(Reason.NO_SUCH_BUCKET));
         }
-        if (!isAsExpected() || !holds(write.getPrecondition(), current, this::ageOf) || lacksItsSource()) {
+        if (!isAsExpected()
+                || !holds(write.getPrecondition(), current, this::ageOf)
+                || lacksItsSource()
+                || isOvertakenCopy()) {
             return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
         return write.hasAppend() && sizeWithAllAppends() > ObjectMachine.MAX_OBJECT_BYTES
                 ? Optional.of(new WriteResult.Rejected(Reason.TOO_LARGE))
                 : Optional.empty();
+    }
+
+    /** What was written or deleted here wins over an origin. */
+    private boolean isOvertakenCopy() {
+        long origin = write.getCopiedFrom();
+        return origin != 0
+                && (origin != write.getAdmittedBy().getOrigin()
+                        || OriginDeletes.has(table, origin, name)
+                        || current.or(() -> retention.history().newest().filter(retention::isVisible))
+                                .filter(version -> !version.getIsCopy())
+                                .isPresent());
     }
 
     private boolean lacksItsSource() {
@@ -155,6 +169,10 @@ final class KeyChange {
     }
 
     private WriteResult.Written put() {
+        if (write.getCopiedFrom() != 0) {
+            // A writer that has yet to learn of the origin would delete the copy without a trace.
+            WriteGuard.raiseFence(write.getAdmittedBy(), table);
+        }
         long number = takeNumber();
         long sharedBytes = write.getContentOfVersion() != 0 ? chain(number).beginWith(source().orElseThrow()) : 0;
         retention.makeWay(last.head(), number);
@@ -184,6 +202,7 @@ final class KeyChange {
         Version.Builder changed = value.isEmpty()
                 ? head.toBuilder().removeUserMetadata(attribute)
                 : head.toBuilder().putUserMetadata(attribute, value);
+        changed.clearIsCopy();
         if (current.equals(last.head())) {
             table.put(RowKeys.head(name), changed.build().toByteString());
         } else {
@@ -271,6 +290,7 @@ final class KeyChange {
                         .setFirstNumber(KeyHistory.firstNumberOf(version))
                         .setNumber(number)
                         .clearNoncurrentMillis()
+                        .clearIsCopy()
                         .setHasStaleTail(true)
                         .setEarlierModifiedMillis(VersionTimes.latestOf(last.previous()))
                         .build());
@@ -294,6 +314,7 @@ final class KeyChange {
 
     private void leaveTombstone(long number) {
         table.delete(RowKeys.head(name));
+        OriginDeletes.note(table, write);
         table.put(
                 RowKeys.tombstone(name),
                 withInputs(VersionTimes.timesOf(last.previous()).setNumber(number))
@@ -334,6 +355,7 @@ final class KeyChange {
     private Version stamp(Version.Builder next) {
         next.setBucketId(write.getBucketId())
                 .setIsVersioned(write.getVersioning() == Versioning.ENABLED)
+                .setIsCopy(write.getCopiedFrom() != 0)
                 .setHadPredecessor(hasPredecessor())
                 .setAdmittedAt(write.getAdmittedBy().getRevision())
                 .setWrittenAt(new VersionAges(shard.state()).stamp());

@@ -111,6 +111,10 @@ public final class ObjectMachine implements ReplicatedMachine, KeyWriter {
                 Receipts.fence(table, command.getFenceRounds());
                 yield Applied.newBuilder();
             }
+            case FORGET_DELETES -> {
+                OriginDeletes.forget(table, command.getForgetDeletes());
+                yield Applied.newBuilder();
+            }
             case RESERVE -> reserve(command.getReserve(), shard.rows());
             case UNRESERVE -> unreserve(command.getUnreserve(), shard.rows());
             case TICK ->

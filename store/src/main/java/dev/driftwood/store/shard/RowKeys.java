@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * s                          ShardState
  * h name                     Version     the current version: all that a listing reads
  * t name                     Version     the number that deleted the key, and the times that it last had, for a while
+ * T origin name              number      the revision of the catalog under which the key was deleted, while its bucket follows that origin
  * v len name version         Version     a replaced version, for a while
  * n sorted ~first            Version     a version or a delete marker that is kept for good, the newest first
  * l name                     number      the first number of the one among those whose id is 0
@@ -44,6 +45,7 @@ final class RowKeys {
     static final ByteString HEADS = ByteString.copyFromUtf8("h");
     static final ByteString HISTORY = ByteString.copyFromUtf8("n");
     static final ByteString DELETED = ByteString.copyFromUtf8("q");
+    static final ByteString ORIGIN_DELETES = ByteString.copyFromUtf8("T");
     static final ByteString STAGED = ByteString.copyFromUtf8("p");
     static final ByteString RECEIPTS = ByteString.copyFromUtf8("i");
     static final ByteString EXPIRED_RECEIPTS = ByteString.copyFromUtf8("y");
@@ -63,6 +65,10 @@ final class RowKeys {
 
     static ByteString tombstone(ByteString name) {
         return numbered('t').concat(name);
+    }
+
+    static ByteString originDelete(long origin, ByteString name) {
+        return numbered('T', origin).concat(name);
     }
 
     static ByteString replaced(ByteString name, long version) {

@@ -109,6 +109,9 @@ final class ShardScan {
 
     /** A get is far cheaper than a seek, which only the history needs. */
     private Optional<Version> versionOf(ByteString name) {
+        if (request.getOrigin() != 0) {
+            return OriginDeletes.lastKnownOf(table, request.getOrigin(), name);
+        }
         if (!request.getWithHistory() && !request.hasDeleted()) {
             return RowDecoder.get(table, RowKeys.head(name), Version.parser());
         }
@@ -117,6 +120,9 @@ final class ShardScan {
     }
 
     private Iterable<ListedRows.Row> rowsBetween(ByteString from, ByteString end) {
+        if (request.getOrigin() != 0) {
+            return OriginDeletes.between(table, request.getOrigin(), from, end);
+        }
         if (request.hasDeleted()) {
             return KeptDeletes.between(table, from, end, request.getDeleted());
         }

@@ -268,6 +268,11 @@ public final class ShardView {
         return kept;
     }
 
+    /** Those of any origin that follow the row {@code after}, which may be empty. */
+    public Optional<OriginDeletes.Batch> originDeletesAfter(ByteString after) {
+        return OriginDeletes.after(table, after);
+    }
+
     public boolean hasLostBytesOfKeptDelete(long serial) {
         return KeptDeletes.hasLostBytes(table, serial);
     }

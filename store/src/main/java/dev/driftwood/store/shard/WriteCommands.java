@@ -72,6 +72,7 @@ public final class WriteCommands {
     }
 
     public static Write.Builder put(PutRequest request, Content.Builder content, Instant now) {
+        request.copy().ifPresent(copy -> copy.check(content.getEtag()));
         request.etag().ifPresent(content::setEtag);
         Write.Builder write = to(request.name(), request.condition(), now)
                 .setPut(content)
@@ -91,6 +92,12 @@ public final class WriteCommands {
                 .ifPresent(absence -> write.getAbsenceBuilder()
                         .setFromMillis(absence.fromMillis())
                         .setUntilMillis(absence.untilMillis()));
+        request.copy().ifPresent(copy -> {
+            write.setCopiedFrom(copy.origin());
+            if (copy.firesTriggers()) {
+                write.getNotifyBuilder().setWrittenMillis(now.toEpochMilli());
+            }
+        });
         request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
         return write;
     }
@@ -245,6 +252,16 @@ public final class WriteCommands {
                         });
     }
 
+    /** Whether its result, or an event that it queues, depends on an object that its writer has not looked up. */
+    public static boolean dependsOnTheObject(Write.Builder write) {
+        return write.getCopiedFrom() == 0
+                && !write.hasExpected()
+                && (write.hasAppend()
+                        || write.hasVersionId()
+                        || write.getPrecondition().getKindCase() != Precondition.KindCase.KIND_NOT_SET
+                        || (write.hasDelete() && write.getNotify().getSubscriptionsCount() > 0));
+    }
+
     /** What a delete comes to if it would remove nothing from a key that stands so. */
     public static Optional<WriteResult> resultOfIdleDelete(Write.Builder delete, Located key) {
         Optional<Version> current = key.hasVersion() ? Optional.of(key.getVersion()) : Optional.empty();
@@ -252,6 +269,8 @@ public final class WriteCommands {
         if (!KeyChange.holds(delete.getPrecondition(), current, _ -> Duration.ofMillis(Long.MAX_VALUE))) {
             return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
-        return current.isPresent() ? Optional.empty() : Optional.of(new WriteResult.Written(0, 0, ""));
+        return current.isPresent() || delete.getAdmittedBy().getOrigin() != 0
+                ? Optional.empty()
+                : Optional.of(new WriteResult.Written(0, 0, ""));
     }
 }

@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /** Holds all its callers together to a number of bytes a second. Idle time earns no burst. */
-final class ByteRateLimiter {
+public final class ByteRateLimiter {
     private final LongSupplier bytesPerSecond;
     private long freeAt = System.nanoTime();
 
-    ByteRateLimiter(LongSupplier bytesPerSecond) {
+    public ByteRateLimiter(LongSupplier bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
     }
 
@@ -17,7 +17,7 @@ final class ByteRateLimiter {
     }
 
     /** Returns how long the caller must wait for its turn. */
-    synchronized Duration reserve(long bytes, long now) {
+    public synchronized Duration reserve(long bytes, long now) {
         long wait = Math.max(0, freeAt - now);
         freeAt = now + wait + (long) (bytes * 1e9 / bytesPerSecond.getAsLong());
         return Duration.ofNanos(wait);

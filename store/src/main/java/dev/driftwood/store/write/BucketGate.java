@@ -29,6 +29,9 @@ public interface BucketGate {
         /** Adds the names to the bucket's indexes. No write of one may be sent with this pass before that. */
         void announce(List<String> names, Deadline deadline);
 
+        /** For a bucket that follows an origin. Afterwards the key's shard has whatever the origin had for it, or what replaces that. */
+        default void copyFromOrigin(String name, Deadline deadline) {}
+
         /** For an answer that no shard's fence has checked. It needs a lease on the catalog. */
         boolean bucketStillExists(Deadline deadline);
 

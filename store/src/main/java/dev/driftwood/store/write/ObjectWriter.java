@@ -236,7 +236,8 @@ public final class ObjectWriter {
      * if that was possible. Without one, the write goes ahead, and its event is matched with subscriptions later.
      */
     Write.Builder notifying(ObjectName name, Write.Builder write) {
-        if (!write.getIsRestored() && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
+        // A restored write has a Notify only if it is to fire triggers.
+        if ((!write.getIsRestored() || write.hasNotify()) && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
             subscribersTo(write.getName(), write.hasDelete())
                     .forEach(id -> write.getNotifyBuilder().addSubscriptions(id));
             if (write.hasDelete() && write.hasVersionId()) {

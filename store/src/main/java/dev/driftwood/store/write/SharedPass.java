@@ -67,6 +67,11 @@ final class SharedPass implements Pass {
     }
 
     @Override
+    public void copyFromOrigin(String name, Deadline deadline) {
+        pass.copyFromOrigin(name, deadline);
+    }
+
+    @Override
     public boolean bucketStillExists(Deadline deadline) {
         return pass.bucketStillExists(deadline);
     }

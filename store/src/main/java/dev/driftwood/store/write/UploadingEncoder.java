@@ -86,8 +86,8 @@ public final class UploadingEncoder implements WriteEncoder {
         var encoded = new EncodedChange(
                 change.name().hash(), WriteCommands.change(change, causes, writer.dateFor(change.name(), deadline)));
         if (!(change.edit() instanceof KeyEdit.None)) {
-            encoded.admit(pass, deadline);
             writer.notifying(change.name(), encoded.write);
+            encoded.admit(pass, deadline);
             encoded.place(deadline);
         }
         return encoded;

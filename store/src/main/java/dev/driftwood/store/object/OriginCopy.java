@@ -1,0 +1,17 @@
+package dev.driftwood.store.object;
+
+import java.util.Optional;
+
+/**
+ * Makes a put a copy from its bucket's origin. Such a put never replaces what was written here, and never follows a delete.
+ *
+ * @param md5 in hex, if the origin has told it
+ */
+public record OriginCopy(long origin, Optional<String> md5, boolean firesTriggers) {
+
+    public void check(String receivedMd5) {
+        if (md5.filter(told -> !told.equalsIgnoreCase(receivedMd5)).isPresent()) {
+            throw new OriginFailure("the bytes that it sent do not match their ETag", true).asUnavailable();
+        }
+    }
+}
