@@ -13,6 +13,7 @@ import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
+import dev.driftwood.gateway.api.OriginEndpoints;
 import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.gateway.api.RevivalEndpoints;
 import dev.driftwood.gateway.api.ShardSurveys;
@@ -38,6 +39,7 @@ import dev.driftwood.gateway.render.RenditionEndpoints;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
+import dev.driftwood.gateway.s3.S3OriginClient;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.failure.FailureSearch;
 import dev.driftwood.invocation.home.HomeMachine;
@@ -94,6 +96,7 @@ public final class Gateway implements AutoCloseable {
             NoticeService notices,
             WorkflowService workflows,
             Secrets secrets,
+            S3OriginClient origins,
             AdmissionController admission,
             Supplier<Readiness> readiness,
             Supplier<String> scrapeMetrics) {}
@@ -134,6 +137,7 @@ public final class Gateway implements AutoCloseable {
                                         surveys)
                                 .endpoints(),
                         new BucketEndpoints(node.store()).endpoints(),
+                        new OriginEndpoints(node.store(), node.origins(), settings.credentials()).endpoints(),
                         new FunctionEndpoints(node.functions().functions(), settings.fetchHosts()).endpoints(),
                         new SecretEndpoints(node.secrets()).endpoints(),
                         Stream.of(Trigger.Kind.values())
