@@ -94,6 +94,21 @@ class SlowDisksTest {
     }
 
     @Test
+    void aLeaderThatIsAboutToStopHandsOverEvenToASlowDisk() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            List<Node> others = List.of(cluster.node(1), cluster.node(2));
+            cluster.settle();
+            others.forEach(this::slowDown);
+            cluster.runUntil(() ->
+                    others.stream().allMatch(node -> node.transport().ownDisk().isSlow()));
+
+            cluster.node(0).groups().resign(Deadline.after(Duration.ZERO));
+
+            cluster.runUntil(() -> others.stream().anyMatch(Node::leads));
+        }
+    }
+
+    @Test
     void aSlowLeaderThatCannotHandOverIsReplaced() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();

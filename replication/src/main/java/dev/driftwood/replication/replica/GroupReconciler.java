@@ -87,6 +87,9 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
                 status -> status.getFitToLead() && (status.getKeepsUp() || !couldGoOn));
         if (fit.isPresent()) {
             return fit;
+        } else if (host.resigned().get() && !leaving && !replica.isDamaged()) {
+            // One of them must lead in a moment anyway, and an election would leave writes in doubt.
+            return firstThatSays(plan.wanted(), roster, Status::getIsAtWorstSlow);
         }
         // A damaged leader can neither write nor change the members, so even a slow or a leaving voter does better.
         return replica.isDamaged()

@@ -176,6 +176,7 @@ public record ReplicaRpcService(
                 .setSound(sound)
                 .setRehearsed(rehearsed)
                 .setFitToLead(fit)
+                .setIsAtWorstSlow(sound && !host.isUnwell())
                 .setKeepsUp(ambition.keepsUp() && host.transport().ownDisk().isBrisk())
                 .setTakesLead(request.getOffersLead()
                         && fit
