@@ -43,3 +43,8 @@ It never fired in six campaigns that restarted five nodes on 0.4 of a core each.
 - The slow node still serves its own clients, and still votes. What is left of the others' tail was not traced.
 - **Two slow disks** are no better. A shard that has both has no quick majority, whoever leads. That needs one of its replicas moved, or the disks spared their reads.
 - The rules for slow disks and for starvation stay. The first acts within a second, and the second also sheds a node's other work.
+
+## A leader that is about to stop
+
+`RollingRestartTest` failed once on a crowded host: both other voters had just had slow syncs, so the node that was stopping found no fit successor. It now takes a slow one if there is no other.
+`SlowDisksTest.aLeaderThatIsAboutToStopHandsOverEvenToASlowDisk` fails without that.
