@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.util.List;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +25,12 @@ class BoundedTlsSession extends SslHandler {
     private long bytesWithoutData;
     private boolean hasYieldedData;
 
-    /** @param handshakes null if the other end is trusted from the start */
-    BoundedTlsSession(SSLEngine engine, @Nullable UnfinishedHandshakes handshakes) {
-        super(engine);
+    /**
+     * @param handshakes null if the other end is trusted from the start
+     * @param arithmetic runs the handshake's slow steps
+     */
+    BoundedTlsSession(SSLEngine engine, @Nullable UnfinishedHandshakes handshakes, Executor arithmetic) {
+        super(engine, arithmetic);
         this.handshakes = handshakes;
     }
 
@@ -58,7 +63,10 @@ class BoundedTlsSession extends SslHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-        if (handshakes != null
+        // A slow step reads again when it ends, which can be after the connection has.
+        if (context.isRemoved()) {
+            ReferenceCountUtil.release(message);
+        } else if (handshakes != null
                 && !handshakeFuture().isSuccess()
                 && message instanceof ByteBuf bytes
                 && !handshakes.admit(context, bytes.readableBytes())) {

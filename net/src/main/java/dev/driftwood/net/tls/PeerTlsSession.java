@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -17,8 +18,11 @@ public final class PeerTlsSession extends BoundedTlsSession {
     private final Optional<CertificateRevocations> revocations;
 
     PeerTlsSession(
-            SSLEngine engine, @Nullable UnfinishedHandshakes handshakes, Optional<CertificateRevocations> revocations) {
-        super(engine, handshakes);
+            SSLEngine engine,
+            @Nullable UnfinishedHandshakes handshakes,
+            Executor arithmetic,
+            Optional<CertificateRevocations> revocations) {
+        super(engine, handshakes, arithmetic);
         this.revocations = revocations;
     }
 

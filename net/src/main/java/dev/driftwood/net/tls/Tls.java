@@ -6,6 +6,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
@@ -61,16 +63,16 @@ public final class Tls {
         own = rehearse(node, files).certificate();
     }
 
-    public PeerTlsSession forDialler(ByteBufAllocator allocator) {
-        return new PeerTlsSession(dialling.newEngine(allocator), null, revocations);
+    public PeerTlsSession forDialler(ByteBufAllocator allocator, Executor arithmetic) {
+        return new PeerTlsSession(dialling.newEngine(allocator), null, arithmetic, revocations);
     }
 
-    public PeerTlsSession forListener(ByteBufAllocator allocator) {
-        return new PeerTlsSession(listening.newEngine(allocator), peersHandshakes, revocations);
+    public PeerTlsSession forListener(ByteBufAllocator allocator, Executor arithmetic) {
+        return new PeerTlsSession(listening.newEngine(allocator), peersHandshakes, arithmetic, revocations);
     }
 
     public SslHandler forClient(ByteBufAllocator allocator, UnfinishedHandshakes handshakes) {
-        return new BoundedTlsSession(serving.newEngine(allocator), handshakes);
+        return new BoundedTlsSession(serving.newEngine(allocator), handshakes, ImmediateExecutor.INSTANCE);
     }
 
     public Instant expiry() {
@@ -95,8 +97,8 @@ public final class Tls {
 
     /** Shakes hands with itself in memory, so that a wrong key or an unfit certificate stops start-up. */
     private PeerTlsSession rehearse(String node, NodeCertificate files) throws IOException {
-        PeerTlsSession listener = forListener(ByteBufAllocator.DEFAULT);
-        var near = new EmbeddedChannel(forDialler(ByteBufAllocator.DEFAULT));
+        PeerTlsSession listener = forListener(ByteBufAllocator.DEFAULT, ImmediateExecutor.INSTANCE);
+        var near = new EmbeddedChannel(forDialler(ByteBufAllocator.DEFAULT, ImmediateExecutor.INSTANCE));
         var far = new EmbeddedChannel(listener);
         try {
             while (!near.outboundMessages().isEmpty()) {

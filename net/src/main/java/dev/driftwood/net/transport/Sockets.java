@@ -3,6 +3,7 @@ package dev.driftwood.net.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.tls.HandshakeThreads;
 import dev.driftwood.net.tls.Tls;
 import dev.driftwood.net.transport.Handshake.Party;
 import dev.driftwood.net.transport.Handshake.Role;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The Netty plumbing: listens, dials, and hands a channel over as a connection once its handshake is done. */
@@ -58,6 +60,7 @@ final class Sockets implements AutoCloseable {
     private final Consumer<Party> onIntroduction;
     private final Counter rejections;
     private final EventLoopGroup loops;
+    private final HandshakeThreads handshakeThreads;
     private final Channel listener;
     private final Map<EventExecutor, ReplyTimeoutTimer> tickers = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
@@ -85,6 +88,7 @@ final class Sockets implements AutoCloseable {
         int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
         this.loops = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory());
+        this.handshakeThreads = new HandshakeThreads(threads);
         listener = bind(settings.listen());
         var bound = (InetSocketAddress) listener.localAddress();
         this.source = new InetSocketAddress(bound.getAddress(), 0);
@@ -136,6 +140,7 @@ final class Sockets implements AutoCloseable {
 
     private void stopLoops() {
         loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
+        handshakeThreads.close();
     }
 
     private synchronized void connect(InetSocketAddress target, Consumer<Channel> setUp, CompletableFuture<?> result) {
@@ -227,7 +232,10 @@ final class Sockets implements AutoCloseable {
 
     private CompletableFuture<Party> shakeHands(Channel channel, Role role) {
         var handshake = new Handshake(role, self, secret);
-        tls.map(keys -> role == Role.DIALLER ? keys.forDialler(channel.alloc()) : keys.forListener(channel.alloc()))
+        Executor arithmetic = handshakeThreads.of(channel);
+        tls.map(keys -> role == Role.DIALLER
+                        ? keys.forDialler(channel.alloc(), arithmetic)
+                        : keys.forListener(channel.alloc(), arithmetic))
                 .ifPresent(channel.pipeline()::addLast);
         channel.pipeline().addLast(new FrameDecoder(), handshake);
         return handshake.peer();

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -71,9 +72,9 @@ class HostileTlsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aPeerMayKeepChangingItsKeysOnlyOnceItIsAdmitted(boolean isAdmitted) throws IOException {
-        PeerTlsSession listener = tls.forListener(ALLOCATOR);
+        PeerTlsSession listener = tls.forListener(ALLOCATOR, ImmediateExecutor.INSTANCE);
         var server = new EmbeddedChannel(listener);
-        EmbeddedChannel peer = connect(tls.forDialler(ALLOCATOR), server);
+        EmbeddedChannel peer = connect(tls.forDialler(ALLOCATOR, ImmediateExecutor.INSTANCE), server);
         if (isAdmitted) {
             listener.admit("s0", server);
         }
@@ -93,19 +94,21 @@ class HostileTlsTest {
 
     @Test
     void peersLongHandshakesThatStallGiveWayToNewOnes() {
-        assertStalledHandshakesGiveWay(() -> tls.forListener(ALLOCATOR), tls.forDialler(ALLOCATOR));
+        assertStalledHandshakesGiveWay(
+                () -> tls.forListener(ALLOCATOR, ImmediateExecutor.INSTANCE),
+                tls.forDialler(ALLOCATOR, ImmediateExecutor.INSTANCE));
     }
 
     @Test
     void aPeersHandshakeOutlastsHundredsOfLongOnesThatBeginAfterIt() {
-        var peer = new EmbeddedChannel(tls.forDialler(ALLOCATOR));
-        PeerTlsSession listener = tls.forListener(ALLOCATOR);
+        var peer = new EmbeddedChannel(tls.forDialler(ALLOCATOR, ImmediateExecutor.INSTANCE));
+        PeerTlsSession listener = tls.forListener(ALLOCATOR, ImmediateExecutor.INSTANCE);
         var server = new EmbeddedChannel(listener);
         pass(peer, server);
 
         var stalled = new ArrayList<EmbeddedChannel>();
         for (int i = 0; i < 300; i++) {
-            stalled.add(stall(tls.forListener(ALLOCATOR)));
+            stalled.add(stall(tls.forListener(ALLOCATOR, ImmediateExecutor.INSTANCE)));
             // Their event loops let go of those that have been closed.
             stalled.forEach(EmbeddedChannel::runPendingTasks);
         }

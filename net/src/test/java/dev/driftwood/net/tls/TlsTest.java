@@ -22,6 +22,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,8 +94,10 @@ class TlsTest {
 
     @Test
     void recordsSurviveKeyUpdatesAndAnySplittingButNoChangeOfABit() throws IOException {
-        PeerTlsSession dialler = tls("s0", issue("ours", "s0")).forDialler(ByteBufAllocator.DEFAULT);
-        PeerTlsSession listener = tls("s1", issue("ours", "s1")).forListener(ByteBufAllocator.DEFAULT);
+        PeerTlsSession dialler =
+                tls("s0", issue("ours", "s0")).forDialler(ByteBufAllocator.DEFAULT, ImmediateExecutor.INSTANCE);
+        PeerTlsSession listener =
+                tls("s1", issue("ours", "s1")).forListener(ByteBufAllocator.DEFAULT, ImmediateExecutor.INSTANCE);
         var near = new EmbeddedChannel(dialler);
         var far = new EmbeddedChannel(listener);
         while (!near.outboundMessages().isEmpty()) {
