@@ -195,7 +195,9 @@ public final class InvocationService implements AutoCloseable {
         admission = new InvocationAdmission(
                 cluster.admission(),
                 workers,
-                () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
+                () -> guestMemoryPool.hasRoom()
+                        && workers.hasRoomToWait()
+                        && store.hasRoomToWait(settings.cores(), settings.memoryBytes()),
                 new HotObjects(heat),
                 metrics);
         store.whenParked(admission::forget);

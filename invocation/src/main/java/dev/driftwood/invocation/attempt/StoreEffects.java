@@ -62,6 +62,9 @@ public final class StoreEffects {
 
     private static final int MAX_STALLED_READS_PER_CORE = 500;
 
+    /** A parked call's thread, records and messages cannot be spilled, so a node of 1 GiB has room for about a thousand. */
+    private static final int FUNCTION_MEMORY_FOR_A_STALLED_READ = 288 << 10;
+
     /** A large transfer gets more time, as if it could be this slow. */
     private static final long SLOWEST_BYTES_A_SECOND = 4 << 20;
 
@@ -96,9 +99,13 @@ public final class StoreEffects {
         onParked = listener;
     }
 
+    public boolean hasRoomToWait(int cores, long functionMemoryBytes) {
+        return stalledReads.get() < mostStalledReads(cores, functionMemoryBytes);
+    }
+
     /** Reads that wait for stalled disks all fall due at once, and a core must then finish its part in a few seconds. */
-    public boolean hasRoomToWait(int cores) {
-        return stalledReads.get() < MAX_STALLED_READS_PER_CORE * cores;
+    static long mostStalledReads(long cores, long functionMemoryBytes) {
+        return Math.min(MAX_STALLED_READS_PER_CORE * cores, functionMemoryBytes / FUNCTION_MEMORY_FOR_A_STALLED_READ);
     }
 
     SlowShardGuard guardFor(Attempt attempt) {
