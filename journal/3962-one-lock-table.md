@@ -32,7 +32,7 @@ Simulated calls of 1,200, of which half append blindly. Each cell has unnamed an
 | 2 of 3, 0.3 s | 795, 793 | 0, 0 | 903, 903 | 0, 0 |
 | 1, 0.5 s | 772, 780 | 0, 0 | 810, 817 | 0, 0 |
 
-Loads without blind writers are as before. No turn takes a log entry, and seven kinds of request became five. It was not timed on real nodes.
+Loads without blind writers are as before. No turn takes a log entry, and seven kinds of request became five. [On real nodes](3964-one-commit-what-is-met-and-what-is-not.md#hot-keys), appends that are told their size got through five to ten times as often beside blind ones.
 
 ## What it costs, and what is left
 
