@@ -47,13 +47,13 @@ final class OriginFetcher {
 
     private static final int PLACES_OF_A_FILE = 8;
 
+    /** Once the cores are the limit, more copies at once gain little, and callers wait behind them all. */
+    private static final int SLOWDOWN_WHILE_BUSY = 8;
+
     /** Background work leaves half of these to callers. */
     private static final int DOWNLOADS_AT_ONCE = 2 * BACKGROUND_PLACES;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-
-    /** A node that is always busy still copies a little. */
-    private static final Duration LONGEST_YIELD = Duration.ofSeconds(20);
 
     private static final String TOO_SLOW = "the object has not arrived from it in time. Try again";
 
@@ -121,12 +121,12 @@ final class OriginFetcher {
         if (!request.hasListed()) {
             return await(request, deadline);
         }
-        int places = request.getListed().getSize() > ObjectMachine.MAX_INLINE_BYTES ? PLACES_OF_A_FILE : 1;
+        int share = request.getListed().getSize() > ObjectMachine.MAX_INLINE_BYTES ? PLACES_OF_A_FILE : 1;
+        int places = isBusy.getAsBoolean() ? share * SLOWDOWN_WHILE_BUSY : share;
         if (!background.tryAcquire(places, deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
             return failed(Outcome.ORIGIN_FAILED, TOO_SLOW);
         }
         try {
-            deadline.atMost(LONGEST_YIELD).await(() -> !isBusy.getAsBoolean());
             return await(request, deadline);
         } finally {
             background.release(places);

@@ -87,7 +87,7 @@ public final class Origins implements AutoCloseable {
     /**
      * Call it once, before the node starts.
      *
-     * @param busy whether callers are waiting for this node's cores
+     * @param busy whether work is waiting for this node's cores
      */
     public void readWith(OriginClient origins, BooleanSupplier busy) {
         client = origins;
