@@ -72,3 +72,7 @@ Two clients at each of the 19 nodes read 4 KiB of one object of 2 MB, 1,380 time
 - While it was overwritten three times in 10 s, that share was 74%, and all 12 reads after a write were fresh.
 
 So it spreads, but a node copies a file only after its own reads have paid for that. Among 600 gateways, small ranges of a large object would reach its holders for many seconds. Copying by the cluster's heat is the next step, and needs that many machines to judge.
+
+## The earlier bugs
+
+All 37 scripts that show earlier bugs of commits, the store, disks and operations pass on b4035fa2. Two of them first gave up in their set-up, while the 19 nodes were starting on the same four cores, and were run again.
