@@ -19,6 +19,7 @@ files '*.sh' | xargs -0 shellcheck -x driftwood .ci/run release/bin/driftwood fu
 
 files '*.py' | xargs -0 /usr/bin/flake8
 files '*.py' | grep -zv /src/test/ | xargs -0 /usr/bin/mypy --strict --no-error-summary --cache-dir="$tools/mypy"
+scripts/journal_index.py --check
 
 # A node serves the console's scripts as one, so they are checked as one.
 console=gateway/src/main/resources/dev/driftwood/gateway/console

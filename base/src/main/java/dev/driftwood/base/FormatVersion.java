@@ -78,6 +78,7 @@ public enum FormatVersion {
     V48("cb7b053859bf", "No format. It marks the commands and folders that were written after the release of V47"),
     V49("7ba0313be198", "Kept deletes, a source's deletion in commits, one table of peers, and relays of look-ups"),
     V50("35337f577750", "Linked extents, commands that ride along, returning nodes, and splits by size"),
+    V51("530e2755f894", "Workflows, fetches and secrets, origins of buckets, and one lock table"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
