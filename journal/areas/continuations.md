@@ -44,6 +44,7 @@ Files first took effect [one by one](../69-files-that-behave.md), and now go int
 - [1901](../1901-the-index-of-renditions-is-on-disk.md) The index of renditions is on disk
 - [1902](../1902-a-function-opens-a-rendition.md) A function opens a rendition
 - [1944](../1944-a-function-keeps-ten-versions.md) A function keeps ten versions in its own entry
+- [4132](../4132-a-fetch-is-an-effect.md) A fetch is an effect, and its function is accepted before it runs
 
 ## Bugs
 

@@ -51,6 +51,10 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [3650](../3650-holders-remember-an-early-run.md) Two holders remember an early run
 - [3651](../3651-finish-rides-along.md) Finish rides with home's next entry
 - [3652](../3652-one-round-and-what-is-left.md) One round for every commit, and what a call still costs
+- [3962](../3962-one-lock-table.md) One lock table at the leader orders all writers of a key
+- [3964](../3964-one-commit-what-is-met-and-what-is-not.md) What a call costs after one commit, and why the aims are missed
+- [4050](../4050-a-workflow-lives-in-one-home.md) A workflow lives in one home, and a step is an invocation
+- [4051](../4051-what-a-checkpoint-and-a-sleeper-cost.md) What a checkpoint and a sleeping workflow cost
 
 ## Bugs
 
@@ -191,3 +195,4 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [3302](../3302-taken-notices-were-repeated.md) Notices that were taken were repeated
 - [3342](../3342-a-failure-dropped-its-output.md) A failure dropped what it had printed
 - [3343](../3343-drained-nodes-blocked-an-upgrade.md) Drained nodes blocked the end of an upgrade
+- [3960](../3960-a-slow-home-is-timed-first.md) A slow home is timed before it accepts a long round

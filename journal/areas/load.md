@@ -46,6 +46,12 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [3710](../3710-a-node-that-returns-only-follows.md) A node that returns only follows
 - [3713](../3713-what-a-restart-costs.md) What a restart costs, and why it still does
 - [3860](../3860-the-flood-on-23-nodes.md) The flood on 23 nodes, where the sender is the limit
+- [3901](../3901-a-stall-passed-for-a-flood.md) The refusals after a stall passed for a flood
+- [3903](../3903-where-the-flood-stands.md) Where the flood stands
+- [3930](../3930-a-slow-machine-gives-up-its-leads.md) A slow machine gives up its leads
+- [3933](../3933-churn-and-restarts-as-measured.md) Churn and restarts, as measured
+- [4020](../4020-twenty-four-machines-beside-the-last-release.md) 24 machines, beside the last release
+- [4022](../4022-a-node-that-starts-among-thousands.md) A node that starts among thousands drowned in its handshakes
 
 ## Bugs
 
@@ -91,3 +97,7 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [2656](../2656-surges-dead-homes-and-moving-leads.md) Surges, dead homes and moving leads (open)
 - [2805](../2805-accepted-calls-kept-each-other-from-memory.md) Accepted calls kept each other from memory (partly mended)
 - [3034](../3034-calls-waited-for-memory-that-was-free.md) Calls waited for memory that was free
+- [3900](../3900-a-light-load-was-refused.md) A light load was refused on starved nodes
+- [3902](../3902-parked-calls-outgrew-a-nodes-memory.md) Parked calls outgrew a node's memory
+- [3932](../3932-accepted-calls-after-a-whole-restart.md) Accepted calls timed out after a whole restart
+- [3961](../3961-gateways-share-a-hot-objects-holders.md) The gateways of a hot object share what its holders can take

@@ -46,6 +46,7 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [3741](../3741-our-own-decoders-for-phones-clips.md) Our own decoders for phones' clips
 - [3742](../3742-more-kernels-for-opus.md) More kernels for Opus, which is still behind its peer
 - [3840](../3840-an-outside-test-of-the-clip-decoders.md) An outside test of the clip decoders
+- [3991](../3991-the-resizers-weights-are-bytes.md) The resizer's weights are bytes
 
 ## Bugs
 

@@ -220,7 +220,8 @@ A cluster is [founded only on request](../1545-a-cluster-is-founded-only-on-requ
 - [3063](../3063-a-banned-node-asked-too-few.md) A banned node asked only its neighbours
 - [3066](../3066-a-deleted-object-stops-a-salvage.md) A deleted object stopped a salvage
 - [3157](../3157-one-missed-roll-call-refused-a-revival.md) One missed roll call refused a revival
-- [3159](../3159-full-disks-can-leave-a-shard-without-a-leader.md) Full disks can leave a shard without a leader (open)
+- [3159](../3159-full-disks-can-leave-a-shard-without-a-leader.md) Full disks can leave a shard without a leader
 - [3220](../3220-a-mount-point-was-taken-for-a-new-disk.md) A mount point was taken for a new disk
 - [3221](../3221-a-revival-chose-between-two-losses.md) A revival chose between two losses
 - [3712](../3712-a-leader-among-full-disks.md) A leader among full disks never became ready
+- [3931](../3931-a-full-disk-says-why-it-refuses.md) A full disk says why it refuses entries

@@ -49,6 +49,8 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [3601](../3601-a-kept-delete-kept-a-damaged-shard-alone.md) A kept delete kept a damaged shard alone
 - [3820](../3820-kept-deletes-and-the-room-they-free.md) Kept deletes and the room that they free
 - [3870](../3870-pushes-to-a-mirror-take-turns.md) Pushes to a mirror of the catalog take turns
+- [4021](../4021-sparing-a-slow-disk-gained-nothing.md) Sparing a slow disk its reads and files gained nothing
+- [4100](../4100-a-bucket-follows-an-origin.md) A bucket follows an origin. How does a site move in without a pause? An origin answers for a key until that is written or deleted here, and the shard's log decides every race.
 
 ## Bugs
 
