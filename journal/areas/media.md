@@ -47,6 +47,9 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [3742](../3742-more-kernels-for-opus.md) More kernels for Opus, which is still behind its peer
 - [3840](../3840-an-outside-test-of-the-clip-decoders.md) An outside test of the clip decoders
 - [3991](../3991-the-resizers-weights-are-bytes.md) The resizer's weights are bytes
+- [3992](../3992-a-heics-bins-stay-one-at-a-time.md) A HEIC's bins stay one at a time
+- [3999](../3999-real-files-where-it-stands.md) Real files: what is met, and what stands in the way
+- [4080](../4080-convert-is-a-root-that-only-cleans-up.md) `convert` keeps its parts in objects, under a root that only cleans up
 
 ## Bugs
 
@@ -160,3 +163,5 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [3283](../3283-an-early-pause-counted-twice.md) An early pause counted twice in a program stream's length
 - [3500](../3500-derived-heif-pictures-were-refused.md) Derived HEIF pictures were refused
 - [3590](../3590-the-allocator-lay-across-two-pages.md) The allocator lay across two pages
+- [3990](../3990-previews-ignored-the-clean-aperture.md) Previews ignored the clean aperture
+- [3993](../3993-photos-were-taken-for-text.md) Photos were taken for text
