@@ -58,12 +58,23 @@ public final class FetchSender implements OutsideClient {
     }
 
     @Override
-    public EffectAnswer send(OutsideRequest asked, Optional<StreamedBody> body, Duration patience, IntConsumer pays) {
+    public EffectAnswer send(
+            OutsideRequest asked,
+            List<String> granted,
+            Optional<StreamedBody> body,
+            Duration patience,
+            IntConsumer pays) {
         try {
             Prepared prepared = prepare(asked);
             body.ifPresent(streamed -> prepared.request.setEntity(
                     new EntityTemplate(streamed.length(), null, null, streamed.writer()::writeTo)));
-            return http.exchange(prepared.request, patience, reply -> read(reply, prepared.secrets, pays));
+            List<String> hidden = Stream.concat(
+                            prepared.secrets.stream(),
+                            granted.stream().map(secrets).flatMap(Optional::stream))
+                    .distinct()
+                    .sorted(Comparator.comparingInt(String::length).reversed())
+                    .toList();
+            return http.exchange(prepared.request, patience, reply -> read(reply, hidden, pays));
         } catch (Unanswered e) {
             return new EffectAnswer.Declined(
                     e.isTimeout ? "fetch_timeout" : "fetch_failed",
@@ -73,6 +84,9 @@ public final class FetchSender implements OutsideClient {
 
     Prepared prepare(OutsideRequest asked) throws Unanswered {
         HttpUriRequestBase request = http.request(asked.getMethod(), asked.getUrl(), asked.getInvocation());
+        // A service that leaves a body unread takes it for a further request, whose reply would go to the connection's
+        // next user.
+        request.setHeader("Connection", "close");
         List<String> used = new ArrayList<>();
         List<Map.Entry<String, StringBuilder>> headers = new ArrayList<>();
         for (OutsideRequest.HeaderPart part : asked.getHeadersList()) {
@@ -94,7 +108,6 @@ public final class FetchSender implements OutsideClient {
         if (!asked.getBody().isEmpty()) {
             request.setEntity(new ByteArrayEntity(asked.getBody().toByteArray(), null));
         }
-        used.sort(Comparator.comparingInt(String::length).reversed());
         return new Prepared(request, used);
     }
 

@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -90,6 +91,36 @@ class FetchSenderTest {
                         reply -> assertThat(reply.body().toStringUtf8()).isEqualTo("a ******* b"));
     }
 
+    /** Stars for a secret that it lacks would let a function test guesses at that. */
+    @Test
+    void everySecretOfTheFunctionIsBlankedAndNoOther() throws IOException {
+        assertThat(fetch("200 OK||swordfish tuna", true))
+                .isInstanceOfSatisfying(
+                        EffectAnswer.Reply.class,
+                        reply -> assertThat(reply.body().toStringUtf8()).isEqualTo("********* tuna"));
+    }
+
+    @Test
+    void aSurplusReplyReachesNoLaterRequest() throws IOException {
+        String reply = "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n";
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                var server = new ServerSocket(0, 2, InetAddress.ofLiteral("127.0.0.1"));
+                var http = new OutboundHttp(HOSTS, _ -> false)) {
+            var request = OutsideRequest.newBuilder()
+                    .setMethod("GET")
+                    .setUrl("http://127.0.0.1:" + server.getLocalPort() + "/")
+                    .build();
+            for (String own : List.of("one", "two")) {
+                var _ = threads.submit(() -> answer(server, reply + own + reply + "bad", false));
+
+                assertThat(send(http, request, AMPLE))
+                        .isInstanceOfSatisfying(
+                                EffectAnswer.Reply.class,
+                                got -> assertThat(got.body().toStringUtf8()).isEqualTo(own));
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {"hunter2||", "200 OK|Content-Length: 9||short", "200 OK|Transfer-Encoding: chunked||hunter2|"})
@@ -127,22 +158,29 @@ class FetchSenderTest {
         try (var threads = Executors.newVirtualThreadPerTaskExecutor();
                 var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
                 var http = new OutboundHttp(HOSTS, isOwn)) {
-            var _ = threads.submit(() -> {
-                try (Socket socket = server.accept()) {
-                    var _ = socket.getInputStream().read();
-                    socket.getOutputStream().write(("HTTP/1.1 " + reply.replace("|", "\r\n")).getBytes(US_ASCII));
-                    if (ends) {
-                        socket.shutdownOutput();
-                    }
-                    return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-                }
-            });
+            var _ = threads.submit(() -> answer(server, "HTTP/1.1 " + reply.replace("|", "\r\n"), ends));
             var request = OutsideRequest.newBuilder()
                     .setMethod("GET")
                     .setUrl("http://127.0.0.1:" + server.getLocalPort() + "/");
             request.addHeadersBuilder().setName("Authorization").setSecret("TOKEN");
-            return new FetchSender(http, _ -> Optional.of("hunter2"))
-                    .send(request.build(), Optional.empty(), patience, _ -> {});
+            return send(http, request.build(), patience);
         }
+    }
+
+    private static long answer(ServerSocket server, String reply, boolean ends) throws IOException {
+        try (Socket socket = server.accept()) {
+            var _ = socket.getInputStream().read();
+            socket.getOutputStream().write(reply.getBytes(US_ASCII));
+            if (ends) {
+                socket.shutdownOutput();
+            }
+            return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private static EffectAnswer send(OutboundHttp http, OutsideRequest request, Duration patience) {
+        Map<String, String> secrets = Map.of("TOKEN", "hunter2", "EARLIER", "swordfish", "UNGRANTED", "tuna");
+        return new FetchSender(http, name -> Optional.ofNullable(secrets.get(name)))
+                .send(request, List.of("TOKEN", "EARLIER", "UNSET"), Optional.empty(), patience, _ -> {});
     }
 }

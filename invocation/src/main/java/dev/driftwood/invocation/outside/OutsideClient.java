@@ -5,6 +5,7 @@ import dev.driftwood.invocation.wire.OutsideRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 
@@ -21,9 +22,15 @@ public interface OutsideClient {
     Optional<String> objectionTo(OutsideRequest request);
 
     /**
-     * Returns a reply in which no secret of the request appears, or says why there is none.
+     * Returns a reply in which none of the granted secrets appears, or says why there is none.
      *
+     * @param granted the names of all the function's secrets, since a reply may repeat an earlier request
      * @param pays for each further part of the reply, in bytes. What it or the body throws is thrown here
      */
-    EffectAnswer send(OutsideRequest request, Optional<StreamedBody> body, Duration patience, IntConsumer pays);
+    EffectAnswer send(
+            OutsideRequest request,
+            List<String> granted,
+            Optional<StreamedBody> body,
+            Duration patience,
+            IntConsumer pays);
 }

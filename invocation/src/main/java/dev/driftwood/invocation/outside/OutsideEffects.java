@@ -95,6 +95,7 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
         try {
             return client.send(
                     request,
+                    environment().getSecretsList(),
                     fetch.object()
                             .map(whole -> new OutsideClient.StreamedBody(
                                     whole.length(), connection -> copy(whole, rest, buffer, connection))),
