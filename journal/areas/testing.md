@@ -68,6 +68,7 @@ and [where the time goes on 24](../3800-where-the-time-goes.md) and [on 240](../
 - [3821](../3821-an-outside-test-of-the-redesign.md) An outside test of the changes since 30149166
 - [4130](../4130-the-changelog-before-it-was-shortened.md) The changelog of 0.3.0, before it was shortened
 - [4131](../4131-the-design-pages-before-they-were-shortened.md) The design pages, before they were shortened
+- [4140](../4140-an-outside-test-of-fetches-workflows-and-origins.md) An outside test of fetches, workflows and origins
 
 ## Bugs
 
