@@ -36,6 +36,7 @@ run, as when its key is revoked.
 A rendition that a function opened had another id than its URL's: depth 1, and no ETag of the source. Depth only prevents a deadlock
 among renditions, and nothing waits for a plain call. So what a plain call opens by name now has depth 0 and the ETag, for one more
 look-up. `DW_SELF` keeps depth 1, so that calls and URLs still share a photo's master.
+`contact_sheet` opens masters by the name `thumbnail`, and so made a second one of each photo, which the whole suite caught. What a task opens now keeps depth 1 too.
 
 ## The switches
 

@@ -105,8 +105,11 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
             return EffectAnswer.Declined.because("the function " + open.function() + " may not read " + open.key());
         }
         // Nothing waits for a call that is no rendition, so what it opens by name can be the very rendition that a URL
-        // gives.
-        Optional<String> etagAsForUrl = request.hasCapture() || open.function().isEmpty()
+        // gives. A fork's task opens it as a rendition would, so that a sheet's tiles share their photos'
+        // intermediates.
+        Optional<String> etagAsForUrl = request.hasCapture()
+                        || attempt.task().isPresent()
+                        || open.function().isEmpty()
                 ? Optional.empty()
                 : store.etagOf(open.key(), source.version());
         return await(
