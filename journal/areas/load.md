@@ -52,6 +52,7 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [3933](../3933-churn-and-restarts-as-measured.md) Churn and restarts, as measured
 - [4020](../4020-twenty-four-machines-beside-the-last-release.md) 24 machines, beside the last release
 - [4022](../4022-a-node-that-starts-among-thousands.md) A node that starts among thousands drowned in its handshakes
+- [4023](../4023-where-scale-stands.md) Where scale stands: 8.1 to 8.6 a core, and a bad day that is missed
 
 ## Bugs
 
