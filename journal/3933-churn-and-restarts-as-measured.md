@@ -5,7 +5,7 @@
 Small calls with routed ids, open loop, with every reply checked. Unless stated, five nodes with real compilers shared seven cores with the sender, at 5920e76a, on a machine with a load average of 30 to 190.
 Their capacity was 2,725 a second, and the load 80% of that. Each figure is one run. **The mix of phones and a paused node were not measured.**
 
-| | Aim | Measured |
+| On five nodes | Aim | Measured |
 |---|---|---|
 | On time, with a crash each minute | 99% | **97.7%** |
 | The same every 40 s | 99% | Not measured |
@@ -14,7 +14,26 @@ Their capacity was 2,725 a second, and the load 80% of that. Each figure is one 
 | CPU that one restart costs | 20 core-seconds | **About 60,** by the parts below |
 | Outcomes later than 30 s, in ten new seeds | None | None. [On 0.4 of a core](3932-accepted-calls-after-a-whole-restart.md) it was close |
 
-## A crash
+## On 23 nodes
+
+A quiet machine of 32 cores ran a37c69a0 and 36b5ef577 in turn, with one core for the sender. **The scenarios were cut short:** 90 s of warming up, probes of 4 s, and one crash in 60 s, with the node back 30 s later.
+The nodes were still compiling, so the capacity that was found varies widely, and the gentler runs had well under 80% of the true one. No promise was broken, and no call failed.
+
+| | a37c69a0 | | | 36b5ef577 | | |
+|---|---|---|---|---|---|---|
+| Calls a second | 4,828 | 3,904 | 6,327 | 4,331 | 6,672 | 6,308 |
+| On time through the crash and the return | 99.12% | 99.85% | **97.81%** | 99.96% | 99.04% | 99.67% |
+| In the 10 s after the kill | **97.48%** | 99.79% | **88.88%** | 99.77% | **94.22%** | **98.05%** |
+| 10 to 20 s after the node's start | **97.26%** | 99.53% | **98.08%** | 100% | 100% | 100% |
+| Its core-seconds, some 20 s after that start | 53 | 57 | 61 | 35 | 35 | 36 |
+| Every node is restarted: healthy after, s | 28 | 20 | 19 | 19 | 22 | 24 |
+| On time from 30 s to about 60 s | **0.5%** | **0.8%** | **0.5%** | **38%** | **31%** | **21%** |
+| The longest call, s | 8.2 | 6.7 | 7.7 | 5.2 | 5.3 | 12.2 |
+
+A return now makes nobody late. A kill still does at the higher rates, mostly by refusals in the worse run and by late calls in the other, which was not traced. No node was taken for a slow machine.
+After the whole restart the cores were full, and C2 had a fifth of them, as on five nodes.
+
+## A crash, on five nodes
 
 Nearly all that was not on time was refused: for two or three seconds after each kill, for three seconds after one return, and twice with no fault at all, while the sender itself ran late.
 One node of five is all the slack that 80% leaves. The first kill also raised the survivors' C2 from 0.2 cores to 1.15 for 10 s, probably because code for a failing peer ran for the first time.
