@@ -97,3 +97,4 @@ and [where the time goes on 24](../3800-where-the-time-goes.md) and [on 240](../
 - [3170](../3170-a-tests-addresses-could-be-a-labs.md) A test's addresses could be a lab's
 - [3341](../3341-quick-tests-needed-codecs.md) The quick tests needed codecs
 - [3963](../3963-simulated-cores-served-in-the-wrong-order.md) The simulator's cores served calls in the wrong order
+- [4133](../4133-a-test-of-routing-drew-cheap-plain-ids.md) A test of routing drew plain ids that were as cheap as routed ones

@@ -51,7 +51,7 @@ class OneEntryTest {
     @CsvSource({"end,100", "end,300000", "close,100"})
     void aRoutedCallNeedsNeitherAPlanNorAnEntryForItsWrite(String then, int size) {
         double routed = commandsFor(then, size, OneEntryTest::routedTo);
-        double plain = commandsFor(then, size, _ -> UUID.randomUUID().toString());
+        double plain = commandsFor(then, size, OneEntryTest::plainAwayFrom);
 
         // It saves two commands for each call. The margin is for the shards' own upkeep.
         assertThat(plain - routed).isGreaterThan(1.5 * CALLS);
@@ -210,6 +210,15 @@ class OneEntryTest {
 
     private static String routedTo(String output) {
         return InvocationIds.routed(UUID.randomUUID().toString(), output);
+    }
+
+    /** A plain id whose home happened to hold its output would be as cheap as a routed one. No shard has a quarter of all hashes. */
+    private static String plainAwayFrom(String output) {
+        long own = InvocationIds.homeOf(routedTo(output)).value();
+        return Stream.generate(() -> UUID.randomUUID().toString())
+                .filter(id -> Math.abs(InvocationIds.homeOf(id).value() - own) > 1L << 62)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static String newOutput() {
