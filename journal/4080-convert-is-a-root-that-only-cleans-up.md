@@ -70,6 +70,18 @@ Each part also decodes the keyframe after it, and drops it. Stopping before it (
 Joining 280 parts into 142 MB took 3.6 s, and 0.44 s of CPU. With 500 parts and 253 MB it failed as `memory_limit`: it needed 1,224 MiB,
 and a default node has 792 for one call.
 
+### On 24 cores
+
+Later, on the same machine when it was idle: three nodes of 8 cores, and FFmpeg 9.0.2 on 8 cores with its default threads, in turn. The clip was another two minutes of a panning texture at 12 Mbit/s, and FFmpeg had the same encoder settings.
+Its file has 34.8 MB, and `convert`'s 30.4.
+
+| | Run 1 | Run 2 | Run 3 | Over FFmpeg | Aim |
+|---|---|---|---|---|---|
+| Seconds: `convert`, and FFmpeg | 10.9, 40.4 | 9.7, 36.3 | 12.5, 37.3 | 0.27 to 0.34 | 0.5 |
+| CPU seconds | 190, 109 | 181, 101 | 179, 103 | **1.74 to 1.78** | 1.3 |
+
+FFmpeg kept under three of its eight cores busy.
+
 ## Under faults
 
 `chaos --traffic workflows` has every step of a tree of seven members append its name to one log, and STEP_ONCE checks that log for
