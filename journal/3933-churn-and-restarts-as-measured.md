@@ -16,10 +16,10 @@ Their capacity was 2,725 a second, and the load 80% of that. Each figure is one 
 
 ## On 23 nodes
 
-A quiet machine of 32 cores ran a37c69a0 and 36b5ef577 in turn, with one core for the sender. **The scenarios were cut short:** 90 s of warming up, probes of 4 s, and one crash in 60 s, with the node back 30 s later.
+A quiet machine of 32 cores ran a37c69a0 and b3ad21af7 in turn, with one core for the sender. **The scenarios were cut short:** 90 s of warming up, probes of 4 s, and one crash in 60 s, with the node back 30 s later.
 The nodes were still compiling, so the capacity that was found varies widely, and the gentler runs had well under 80% of the true one. No promise was broken, and no call failed.
 
-| | a37c69a0 | | | 36b5ef577 | | |
+| | a37c69a0 | | | b3ad21af7 | | |
 |---|---|---|---|---|---|---|
 | Calls a second | 4,828 | 3,904 | 6,327 | 4,331 | 6,672 | 6,308 |
 | On time through the crash and the return | 99.12% | 99.85% | **97.81%** | 99.96% | 99.04% | 99.67% |

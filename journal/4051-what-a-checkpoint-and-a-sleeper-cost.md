@@ -2,7 +2,7 @@
 
 > Decision, [invocations](areas/invocations.md).
 
-Three nodes and their client shared three cores, which other builds also used, on a machine at a load average of 90 to 210. The code was that of 743b64ea. Every result was checked.
+Three nodes and their client shared three cores, which other builds also used, on a machine at a load average of 90 to 210. The code was that of d08081e9. Every result was checked.
 
 | To reach | Measured | |
 |---|---|---|

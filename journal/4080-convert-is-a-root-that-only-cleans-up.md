@@ -64,7 +64,7 @@ OpenH264 has AVX2, and checks of bounds. Natively 38% is the encoder, and most o
 
 By arithmetic, 60 parts of 2.3 s on 24 cores take three rounds, or 7 s before planning and joining. FFmpeg needs at least 11.6 s on 8 cores.
 
-Each part also decodes the keyframe after it, and drops it. Stopping before it (217e4fb8) gave 1.44, 1.46 and 1.32 s against 1.48, 1.45 and
+Each part also decodes the keyframe after it, and drops it. Stopping before it (682f5c8c) gave 1.44, 1.46 and 1.32 s against 1.48, 1.45 and
 1.48, which is within the noise, so it was reverted.
 
 Joining 280 parts into 142 MB took 3.6 s, and 0.44 s of CPU. With 500 parts and 253 MB it failed as `memory_limit`: it needed 1,224 MiB,

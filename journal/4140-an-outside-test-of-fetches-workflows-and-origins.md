@@ -2,7 +2,7 @@
 
 > Decision, [testing](areas/testing.md).
 
-Somebody who wrote none of the three used them on 43729d2b1, on three storage nodes at `log.level=trace`, against servers on loopback.
+Somebody who wrote none of the three used them on fe6e1da2d, on three storage nodes at `log.level=trace`, against servers on loopback.
 
 ## Two leaks
 
