@@ -1,4 +1,5 @@
-# Builds the shipped functions. docs/shipped-functions.md explains the layout.
+# Builds the shipped functions. shipped/ has each main, media/ what they share, and codecs/ a recipe for each codec.
+# The target native links the same C with Debian's own codecs, as the yardstick for benchmarks.
 #
 #   make all      BUILD/functions/NAME.wasm, on codecs compiled from Debian's source packages
 #   make sdk      BUILD/sdk/libdriftwood_picture.a, which sdk/cc links into users' functions. It is part of all

@@ -173,6 +173,8 @@ class Fleet:
         config.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
         cores = sorted(os.sched_getaffinity(0))
         share = self.options.cores or max(1, len(cores) // self.options.each)
+        if self.options.each * share % len(cores) and self.options.each * share > len(cores):
+            raise SystemExit(f"{self.options.each} nodes of {share} cores would share {len(cores)} unevenly")
         pinned = [cores[(node.slot * share + i) % len(cores)] for i in range(share)]
         command = ["taskset", "-c", ",".join(map(str, pinned))]
         command += [self.options.release / "bin/driftwood", "node", "--config", config]

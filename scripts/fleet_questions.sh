@@ -10,11 +10,10 @@ case $question in
   bad-day) trial=(--after goodput --steps "80x20,80x35,80x55,80x10,80x55,80x25,80x50,80x30,200x30,80x20"
     --crashes "20,130,60" --viral "55,55,6000" --record 0.01) ;;
 
-  # Small calls, for 600 nodes. Cold nodes need the first two minutes.
-  small-capacity) trial=(--rate 40000 --steps "10x20,25x30,50x40,75x30,100x20,115x15,130x15" --ready-within 300) ;;
-  small-churn) trial=(--after small-capacity --rate 40000 --steps "25x10,100x10,100x300" --crashes "20,300,5" --record 0.0005) ;;
-  small-restart) trial=(--after small-capacity --rate 40000 --steps "25x10,100x10,100x60,100x40" --restart-all 20 --record 0.0005) ;;
+  # Small calls, for 600 nodes, in one load: warming, capacity from second 150, churn from 220 to 520, and a restart of all at 560.
+  small) trial=(--rate 40000 --steps "10x20,25x30,50x40,75x30,100x30,100x20,125x15,150x15,100x20,100x300,100x40,100x60,100x60"
+    --crashes "220,300,5" --restart-all 560 --record 0.0005 --ready-within 270) ;;
 
-  *) echo "the question is one of goodput, bad-day, small-capacity, small-churn and small-restart" >&2; exit 2 ;;
+  *) echo "the question is one of goodput, bad-day and small" >&2; exit 2 ;;
 esac
 exec python3 -B "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/fleet_trial.py" "$question" "${trial[@]}" "${@:2}"

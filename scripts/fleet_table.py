@@ -73,7 +73,7 @@ class Call:
 
     @property
     def job(self) -> str:
-        return f"{self.function} {self.source.rpartition('.')[2]}"
+        return f"{self.function} {Path(self.source).suffix[1:]}".strip()
 
     def parts(self) -> dict[str, float]:
         """The rest is below zero where a hedge ran beside the first attempt, or an attempt outlasted its reply."""
@@ -91,6 +91,7 @@ class Machine:
         self.facts: dict[str, Any] = {key: note[key] for note in notes for key in ("hardware", "plan") if key in note}
         self.samples: dict[int, dict[str, float]] = {int(note["sampled"]) // 5 * 5: note["used"] for note in notes if "used" in note}
         self.faults: list[dict[str, Any]] = [note["fault"] for note in notes if "fault" in note]
+        self.nodes: int = notes[0].get("nodes", 1)
         self.cores: int = self.facts["hardware"]["cores"]
         self.native_ms: float = self.facts["hardware"]["native_ms"]
 
@@ -158,6 +159,17 @@ class Report:
         seconds = [client.summary[load].get(str(second), {}) for client in self.clients for second in range(start, end)]
         return sum(map(Counter[str], seconds), Counter())
 
+    def outcomes(self, start: int, end: int) -> Counter[str]:
+        """A client that is full leaves no line for a call. Each step's count of those is shared among its seconds that fell short."""
+        endings = self.endings(start, end)
+        for index, step in enumerate(self.steps):
+            if step.start < end and start < step.end:
+                scores = [client.summary["results"]["load"]["scores"] for client in self.clients if "load" in client.summary["results"]]
+                unsent = sum(score[index]["endings"].get("not sent", 0) for score in scores)
+                short = {second: max(0, step.rate - self.endings(second, second + 1).total()) for second in range(step.start, step.end)}
+                endings["not sent"] += round(unsent * sum(short.get(s, 0) for s in range(start, end)) / (sum(short.values()) or 1))
+        return +endings
+
     @cache
     def successes(self, step: Step) -> list[Call]:
         return sorted((call for call in self.calls if step.start <= call.due / 1000 < step.end and call.succeeded), key=lambda c: c.took)
@@ -177,7 +189,7 @@ class Report:
     def staircase(self) -> None:
         rows = []
         for step in self.steps:
-            endings, waits = self.endings(step.start, step.end), [call.took for call in self.successes(step)]
+            endings, waits = self.outcomes(step.start, step.end), [call.took for call in self.successes(step)]
             due, on_time = max(1, endings.total()), endings.pop("on time", 0)
             rows.append([step, step.seconds, 100 * step.rate / self.plan["whole"], f"{on_time / step.seconds / self.cores:.2f}",
                          f"{100 * on_time / due:.2f}%", at(waits, .5), at(waits, .99), dict(endings.most_common(4)) or ""])
@@ -188,7 +200,7 @@ class Report:
         rows = []
         for start in range(self.steps[0].start, self.steps[-1].end, WINDOW_SECONDS):
             end = start + WINDOW_SECONDS
-            endings, viral = self.endings(start, end), self.endings(start, end, "viral")
+            endings, viral = self.outcomes(start, end), self.endings(start, end, "viral")
             due, on_time = endings.total(), endings.pop("on time", 0)
             down = [node for fault in self.faults if fault["start"] < end and fault["end"] > start for node in fault["nodes"]]
             rows.append([start - self.steps[0].start, due / WINDOW_SECONDS, f"{100 * on_time / max(1, due):.2f}%",
@@ -240,7 +252,8 @@ class Report:
         used: dict[str, float] = defaultdict(float)
         for server in self.servers:
             for name, value in server.used(step).items():
-                used[name] += value / calls
+                # Only a machine's first node gives its metrics.
+                used[name] += value / calls * (server.nodes if name.startswith("transport_") else 1)
         costs = {"all CPU, ms": sum(used[f"cpu.{state}"] for state in ("user", "nice", "system", "irq", "softirq"))}
         costs["native CPU"] = fmean([call.native for call in self.successes(step)] or [0])
         costs |= {f"threads: {kind}": used[f"user.{kind}"] + used[f"system.{kind}"] for kind in ("guest", "jit", "gc", *PLATFORM)}

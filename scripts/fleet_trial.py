@@ -91,7 +91,7 @@ class Trial:
         """Leaves a summary even if the trial breaks off."""
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self.folder.mkdir(parents=True)
-        self.note(log_bytes={log.name: log.stat().st_size for log in self.logs if log.exists()})
+        self.note(log_bytes={log.name: log.stat().st_size for log in self.logs if log.exists()}, nodes=len(self.logs))
         self.cluster.write_text(self.fleet.description())
         try:
             plan = self.prepare()
@@ -99,11 +99,14 @@ class Trial:
             if self.fleet.here:
                 self.plan_faults(plan["start"])
                 time.sleep(max(0, plan["start"] + seconds - time.time()))
+                for crash in [thread for thread in threading.enumerate() if isinstance(thread, threading.Timer)]:
+                    crash.join(max(0, plan["start"] + seconds + PATIENCE_SECONDS - time.time()))
             else:
                 self.send(plan, seconds)
             self.scores_of(self.options.name)
             self.reached("ended")
         finally:
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
             packed = fleet_summary.pack(self.options.machine, self.folder, self.logs, 1024 * self.options.most_kib)
             (self.options.out / self.options.name).mkdir(parents=True, exist_ok=True)
             (self.options.out / self.options.name / f"machine{self.options.machine}.json.xz").write_bytes(packed)
@@ -123,7 +126,8 @@ class Trial:
                 self.fleet.start()
             self.reached("started")
             if not self.options.after:
-                self.load("stock", self.cluster, *self.objects, "--at-once", 4, "--part", f"{self.options.machine}/{len(self.hosts)}")
+                part = ["--part", f"{self.options.machine}/{len(self.hosts)}"]
+                self.load("stock", self.cluster, *self.objects, "--at-once", 4, *part, patience=self.options.ready_within)
             if self.options.viral and self.options.machine == 0:
                 self.load("stock", self.cluster, *VIRAL_OBJECT)
             self.reached("stocked")

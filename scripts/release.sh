@@ -14,7 +14,7 @@ cp -rt "$staging/$name/functions" "$build"/functions/*.{wasm,copyright} "$root"/
 cp -rt "$staging/$name/functions/sdk" "$build"/sdk/libdriftwood_picture.{a,copyright} "$build"/sdk/javascript*
 cp -rt "$staging/$name" "$root"/{LICENSE,NOTICE,CHANGELOG.md,SECURITY.md,CONTRIBUTING.md,docs,journal}
 "$JAVA_HOME/bin/java" @"$root/jvm.options" -Ddriftwood.home="$root" -cp "$jars/*" dev.driftwood.lab.cluster.Precompilation \
-  "$staging/$name/compiled" "$build"/functions/*.wasm "$build/sdk/javascript.wasm"
+  "$staging/$name/compiled" "$build"/functions/*.wasm "$build"/sdk/javascript{,-pictures}.wasm
 # Whatever else the documents link to.
 (cd "$root" && grep -ohP '\]\(\.\./\K(?!journal/|docs/)[^)#]+' docs/*.md journal/*.md | sort -u | grep -vx README.md |
   xargs cp -r --parents -t "$staging/$name")

@@ -30,8 +30,8 @@ wrong_answer='^BROKEN x[0-9]+ +(SAVED|ONCE|ATOMIC|LINEARIZABLE|FRESH|ONE_OUTCOME
 
 # These breakages show only in an order of events, or with a request, that a test must arrange.
 declare -A tests=(
-  [walk-without-moving-the-cursor]=WalksTest
-  [walk-without-a-generation]=WalksTest
+  [walk-without-moving-the-cursor]=BackfillScansTest
+  [walk-without-a-generation]=BackfillScansTest
   [drop-a-refused-notice]=NoticeDispatcherTest
   [apply-a-late-notice-result]=NoticeDispatcherTest
   [prune-without-the-fence]=IndexedListingTest

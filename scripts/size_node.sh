@@ -14,6 +14,9 @@ size_node() {
   # A JVM would refuse a tiny size before the node could say which setting is wrong.
   [[ ${memory,,} =~ ^([0-9]+[gt]|[0-9]{3,}m|[0-9]{6,}k|[0-9]{9,})$ ]] || memory=3g
   options+=("-XX:MaxRAM=$memory")
+  # Code that profiles itself is smaller and quicker with less inlining, and a node runs it for its first minute (journal 4231).
+  # This is not in jvm.options, since a JVM without C2 would keep such code for good.
+  options+=(-XX:C1MaxInlineLevel=2 -XX:C1MaxInlineSize=15)
   # A node keeps code in temporary files so that it takes no memory.
   if [ "$(stat -fc %T /tmp)" = tmpfs ] && [ -w /var/tmp ]; then options+=(-Djava.io.tmpdir=/var/tmp); fi
 }

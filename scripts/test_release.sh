@@ -67,6 +67,10 @@ grep -q DRIFTWOOD_CA refusal
 ask 1 /photos/cover -T docs/console.png
 ask 3 /v1/functions/thumbnail/invocations -o reply -d '{"source": "photos/cover", "output": "photos/small.jpg", "width": 64}'
 ask 2 /photos/small.jpg | djpeg -strict >/dev/null
+bin/driftwood build functions/examples/meme.js -o meme.wasm
+ask 1 /v1/functions/meme -o reply -T meme.wasm
+ask 2 /v1/functions/meme/invocations -o reply -d '{"source": "photos/cover", "output": "photos/meme.jpg", "text": "no compiler"}'
+ask 3 /photos/meme.jpg | djpeg -strict >/dev/null
 ask 1 /v1/engines -o engines
 grep -q '"cannot_compile":"' engines
 if grep -q '"fallback_modules":[^0]' engines; then exit 1; fi
@@ -87,4 +91,4 @@ grep -q '"invocation": *"forgetful".*bad_arguments' s?/log
 bin/driftwood certs --revoke s3 >/dev/null
 cp certs/revoked.pem s2
 timeout 60 sh -c 'until grep -q "Hanging up on CN=s3" s2/log; do sleep 0.2; done'
-echo "The release builds a function, makes a thumbnail over TLS without a compiler, stops in good order, and hangs up on a revoked node."
+echo "The release builds a function, makes a thumbnail and a script's picture over TLS without a compiler, stops in good order, and hangs up on a revoked node."

@@ -53,6 +53,17 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [4020](../4020-twenty-four-machines-beside-the-last-release.md) 24 machines, beside the last release
 - [4022](../4022-a-node-that-starts-among-thousands.md) A node that starts among thousands drowned in its handshakes
 - [4023](../4023-where-scale-stands.md) Where scale stands: 8.1 to 8.6 a core, and a bad day that is missed
+- [4200](../4200-a-floods-onset.md) A flood's onset filled the bound more than twice
+- [4201](../4201-bystanders-and-cheaper-refusals.md) Bystanders keep a burst's horizon, and a refusal reuses its head
+- [4202](../4202-where-the-flood-stands-now.md) Where the flood stands, with its onset mended
+- [4230](../4230-a-gateway-passes-calls-to-peers-with-room.md) A gateway passes calls to peers with room
+- [4231](../4231-what-a-cold-node-spends.md) What a cold node spends
+- [4232](../4232-where-churn-stands.md) Where churn stands
+- [4260](../4260-a-slow-disk-was-taken-for-well-and-given-needless-syncs.md) A slow disk was taken for well, and given syncs that nobody needed
+- [4380](../4380-six-hundred-nodes-under-churn.md) 600 nodes under churn, and after a restart of all
+- [4381](../4381-a-mesh-that-stays.md) A mesh that stays, and heartbeats that take turns
+- [4382](../4382-the-reckonings-behind-the-page-on-capacity.md) The reckonings behind the page on capacity
+- [4411](../4411-flood-churn-and-restart-on-32-cores.md) Flood, churn and restart on 32 cores
 
 ## Bugs
 

@@ -51,6 +51,7 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [3870](../3870-pushes-to-a-mirror-take-turns.md) Pushes to a mirror of the catalog take turns
 - [4021](../4021-sparing-a-slow-disk-gained-nothing.md) Sparing a slow disk its reads and files gained nothing
 - [4100](../4100-a-bucket-follows-an-origin.md) A bucket follows an origin. How does a site move in without a pause? An origin answers for a key until that is written or deleted here, and the shard's log decides every race.
+- [4320](../4320-erasing-a-prefix.md) Erasing a prefix. How does a site show that a user's photos are gone? Each shard drops their rows, and an expiry in its state then has every replica purge its own files.
 
 ## Bugs
 

@@ -69,6 +69,12 @@ and [where the time goes on 24](../3800-where-the-time-goes.md) and [on 240](../
 - [4130](../4130-the-changelog-before-it-was-shortened.md) The changelog of 0.3.0, before it was shortened
 - [4131](../4131-the-design-pages-before-they-were-shortened.md) The design pages, before they were shortened
 - [4140](../4140-an-outside-test-of-fetches-workflows-and-origins.md) An outside test of fetches, workflows and origins
+- [4290](../4290-the-release-checked-from-outside.md) The release, checked from outside
+- [4350](../4350-why-the-server-did-not-shrink.md) Why the server did not shrink. What of 136,171 lines can go without losing a feature or a promise? 191 could, and renames and packages put 80 back.
+- [4410](../4410-the-release-against-its-rivals.md) The release against the previous build, the first version and sharp
+- [4440](../4440-what-left-the-manual.md) What left the manual, and where it went
+- [4441](../4441-what-the-release-misses.md) What the release misses
+- [4450](../4450-trying-to-break-erasure-witnesses-and-forwarding.md) Trying to break erasure, resting witnesses and forwarding. Do three late changes keep their promises? No wrong result, loss or leak was found, so the code stays as it is.
 
 ## Bugs
 

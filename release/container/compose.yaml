@@ -1,4 +1,8 @@
-# Three nodes on one machine, without TLS, for trying Driftwood out. docs/install.md says how to start them.
+# Three nodes on one machine, without TLS, for trying Driftwood out. In an unpacked archive:
+#
+#   docker build -t driftwood -f container/Containerfile . && cd container
+#   (umask 077; for name in TOKEN CLUSTER_SECRET AUTH_SECRET_KEY; do echo DRIFTWOOD_$name=$(openssl rand -hex 32); done > .env)
+#   docker compose up -d && docker compose run --rm command init
 name: driftwood
 
 x-settings: &settings

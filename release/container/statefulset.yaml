@@ -1,4 +1,12 @@
-# Three nodes on Kubernetes, with TLS. docs/install.md says how to make the two Secrets.
+# Three nodes on Kubernetes, with TLS. Build container/Containerfile, push the image to your own registry, and name it below.
+# Make `certs` as docs/install.md says, for the nodes driftwood-0 to driftwood-2, each with the host driftwood-clients. Then:
+#
+#   kubectl create secret generic driftwood --from-file=certs/{secret,token,secret_key,ca.pem,revoked.pem}
+#   kubectl create secret generic driftwood-nodes --from-file=certs/nodes
+#   kubectl apply -f container/statefulset.yaml
+#   kubectl port-forward driftwood-0 7400     # and then `init` once, at a host that its certificate has, such as localhost
+#
+# Every pod can read every node's key, so revoking one node means nothing.
 apiVersion: v1
 kind: Service
 metadata: {name: driftwood}

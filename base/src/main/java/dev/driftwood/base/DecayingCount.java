@@ -21,7 +21,7 @@ public final class DecayingCount {
     }
 
     public synchronized double at(long nowNanos) {
-        return count * Math.exp((double) -idle(nowNanos).toNanos() / meanLifeNanos);
+        return count * Math.exp((double) -Math.max(0, nowNanos - addedAt) / meanLifeNanos);
     }
 
     /** The time since anything was added. */

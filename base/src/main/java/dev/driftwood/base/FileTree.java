@@ -4,10 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 
 /** Whole folders. */
 public final class FileTree {
     private FileTree() {}
+
+    /** None if there is no such folder. */
+    public static List<String> namesIn(Path folder) {
+        return List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]));
+    }
 
     /** Gives every file in the folder, if it exists, a second name under {@code to}. */
     public static void link(Path root, Path to) throws IOException {

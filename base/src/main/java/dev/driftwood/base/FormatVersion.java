@@ -79,10 +79,11 @@ public enum FormatVersion {
     V49("7ba0313be198", "Kept deletes, a source's deletion in commits, one table of peers, and relays of look-ups"),
     V50("35337f577750", "Linked extents, commands that ride along, returning nodes, and splits by size"),
     V51("530e2755f894", "Workflows, fetches and secrets, origins of buckets, and one lock table"),
+    V52("9e758f315db7", "Erasures, records in forwarded replies, and marks of traffic in handshakes"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
-    private static final List<FormatVersion> RELEASED = List.of(V37, V40, V47);
+    private static final List<FormatVersion> RELEASED = List.of(V37, V40, V47, V52);
 
     /** The versions from which a cluster rolls to this release without a stop, the oldest first. V37 could speak to no other. */
     private static final List<FormatVersion> ALSO_SPOKEN = List.of();

@@ -93,7 +93,7 @@ class ArchitectureTest {
 
     @Test
     void aHomeKnowsNeitherTriggersNorNotices() {
-        for (String feature : List.of("delivery", "trigger", "notice", "workflow")) {
+        for (String feature : List.of("delivery", "trigger", "notice", "workflow", "revival")) {
             forbid("dev.driftwood.invocation.home", packageOf("invocation." + feature));
         }
     }

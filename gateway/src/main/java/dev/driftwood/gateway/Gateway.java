@@ -8,6 +8,7 @@ import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.BucketEndpoints;
 import dev.driftwood.gateway.api.ClusterEndpoints;
 import dev.driftwood.gateway.api.Endpoint;
+import dev.driftwood.gateway.api.ErasureEndpoints;
 import dev.driftwood.gateway.api.FailureEndpoints;
 import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
@@ -16,7 +17,7 @@ import dev.driftwood.gateway.api.NodeEndpoints;
 import dev.driftwood.gateway.api.OriginEndpoints;
 import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.gateway.api.RevivalEndpoints;
-import dev.driftwood.gateway.api.ShardSurveys;
+import dev.driftwood.gateway.api.ShardSurveyLimiter;
 import dev.driftwood.gateway.api.TriggerEndpoints;
 import dev.driftwood.gateway.api.WorkflowEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
@@ -117,7 +118,8 @@ public final class Gateway implements AutoCloseable {
                 node.transport(), node.groups(), node.maps(), meters, node.functions(), node.readiness(), clock);
         var renditions = new RenditionEndpoints(
                 node.functions().renditions(), authenticator, objects, settings.renditionMaxAge(), clock);
-        var surveys = new ShardSurveys();
+        var surveys = new ShardSurveyLimiter();
+        var presets = new PresetEndpoints(renditions, node.functions().functions(), node.store());
         List<Endpoint> endpoints = Stream.of(
                         new InvocationEndpoints(
                                         node.functions().invocations(),
@@ -126,7 +128,15 @@ public final class Gateway implements AutoCloseable {
                                         node.functions()::countRefusal)
                                 .endpoints(),
                         renditions.endpoints(),
-                        new PresetEndpoints(renditions, node.functions().functions(), node.store()).endpoints(),
+                        presets.endpoints(),
+                        new ErasureEndpoints(
+                                        node.store(),
+                                        node.functions(),
+                                        s3::abortUploadsUnder,
+                                        presets::urlsUnder,
+                                        !settings.imgproxy().keys().isEmpty(),
+                                        clock)
+                                .endpoints(),
                         new ImgproxyEndpoints(renditions, settings.imgproxy(), node.store()).endpoints(),
                         renditions.endpoints(),
                         new WorkflowEndpoints(

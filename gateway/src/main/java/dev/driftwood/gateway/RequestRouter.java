@@ -143,7 +143,7 @@ final class RequestRouter implements HttpHandler {
                     Timer timer =
                             requests.withTags("operation", operation, "status", Integer.toString(response.status()));
                     return response.repeatedBy((header, body) -> {
-                        Optional<Response> repeated = refusal.of(header, body).map(RequestRouter::sandboxed);
+                        Optional<byte[]> repeated = refusal.of(header, body);
                         repeated.ifPresent(_ -> timer.record(Duration.ZERO));
                         return repeated;
                     });

@@ -81,7 +81,7 @@ class RequestRouterTest {
         var router = new RequestRouter(
                 new Authenticator(
                         OWNER, _ -> Optional.empty(), new UrlLifetime(Duration.ofDays(7)), () -> Instant.EPOCH),
-                new HostAddressing(List.of(), List.of()),
+                new HostAddressing(List.of(), List.of(), List.of()),
                 null,
                 new JsonApi(List.of(endpoint), admission),
                 null,

@@ -85,6 +85,13 @@ public record InvocationRequest(
                 Optional.of(start));
     }
 
+    /** The same call, once another send of it may have been accepted. */
+    InvocationRequest asResend() {
+        var again = new Handling(handling.isBackground(), handling.isAsync(), handling.notifyUrl(), false);
+        return new InvocationRequest(
+                id, function, arguments, callersGrants, rendition, traceparent, account, again, step);
+    }
+
     /** The version that it must run, which may no longer be the newest. */
     Optional<Code> code() {
         return rendition

@@ -17,14 +17,12 @@ import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.home.EarlyRunKeeper;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeTransactionDecider;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationRecovery;
-import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.RevivedHomeSurvey;
-import dev.driftwood.invocation.home.RoundRecovery;
-import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.SecondSends;
+import dev.driftwood.invocation.home.TransactionRecovery;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
@@ -61,6 +59,8 @@ import dev.driftwood.invocation.rendition.RenditionLoadView;
 import dev.driftwood.invocation.rendition.RenditionOutputTransfer;
 import dev.driftwood.invocation.rendition.Renditions;
 import dev.driftwood.invocation.reuse.PrefixSharing;
+import dev.driftwood.invocation.revival.LostWriteAudit;
+import dev.driftwood.invocation.revival.RevivedHomeSurvey;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Entry;
@@ -154,6 +154,7 @@ public final class InvocationService implements AutoCloseable {
     private final ShardCircuitBreaker breaker;
     private final HomeRecoverySupervisor localHomes;
     private final int cores;
+    private final RecordRetention retention;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
     private volatile BooleanSupplier isGettingReady = () -> true;
@@ -188,7 +189,7 @@ public final class InvocationService implements AutoCloseable {
         earlyRuns.serve(keeper);
         breaker = new ShardCircuitBreaker(
                 new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
-        cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
+        cluster.store().resolveTransactionsAt(new HomeTransactionDecider(homes, breaker));
         sends = new WaitingSends(homes, memory, clock, Thread::startVirtualThread);
         var claims = new EarlyAttemptClaimService(transport, sends);
         var store = new StoreEffects(cluster.store(), breaker, memory);
@@ -307,7 +308,9 @@ public final class InvocationService implements AutoCloseable {
                         new SecondSends(homes, clock),
                         clock),
                 lostWrites::checked);
-        forwarder = new CallForwarder(transport, cluster.maps(), invocations, memory, clock);
+        var forwarding = new ForwardingService(transport, cluster.maps(), invocations, memory, clock);
+        forwarder = new CallForwarder(invocations, forwarding, new HotObjects(heat)::firstHotIn, clock);
+        forwarding.deliverTo(forwarder);
         renditions = new Renditions(
                 settings.renditions(),
                 settings.intermediates(),
@@ -319,13 +322,14 @@ public final class InvocationService implements AutoCloseable {
         opened.takeFrom(renditions);
         warmUp = new StartUpPreloader(cluster.maps(), homes, functions);
         cores = settings.cores();
+        retention = settings.retention();
         localHomes = new HomeRecoverySupervisor(
                 cluster.groups(),
                 transport,
                 keeper,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        new RoundRecovery(homes, cluster.store().commits(), clock),
+                        new TransactionRecovery(homes, cluster.store().commits(), clock),
                         new V37Closing(homes, cluster.store().commits(), clock),
                         breaker,
                         host,
@@ -343,6 +347,10 @@ public final class InvocationService implements AutoCloseable {
 
     public Invocations invocations() {
         return invocations;
+    }
+
+    public RecordRetention retention() {
+        return retention;
     }
 
     public Renditions renditions() {

@@ -8,8 +8,8 @@ import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.revival.LostWriteAudit;
 import dev.driftwood.invocation.tracing.PhaseTimes;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
@@ -26,7 +26,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** The way in for clients: admits a send, and submits it to its home. */
-public final class Invocations {
+public final class Invocations implements CallForwarder.Local {
     public static final String FULL =
             "this node has all the work that it can finish in time; try again, or try another";
 
@@ -50,6 +50,7 @@ public final class Invocations {
     }
 
     /** @param wait how long to wait for the end once it is accepted; after that the record is returned as pending */
+    @Override
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
         return invoke(request, Optional.empty(), wait);
     }
@@ -88,7 +89,8 @@ public final class Invocations {
      * Says of the unchecked arguments of further sends whether they are refused for overload, and counts those. Those that it passes must still be
      * {@linkplain #invoke invoked}. Neither this nor that blocks.
      */
-    Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
+    @Override
+    public Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
         Predicate<String> refuses = admission.screenFor(function, callersGrants, isBackground);
         return arguments -> {
             boolean isRefused = refuses.test(arguments);
@@ -111,7 +113,11 @@ public final class Invocations {
      * @throws StoreException if a revived shard does not say whether it has the writes
      */
     public Optional<InvocationRecord> find(String id) throws HomeUnreachable {
-        return findSettled(id).map(audit).map(InvocationRecord::of);
+        return findEntry(id).map(InvocationRecord::of);
+    }
+
+    Optional<Entry> findEntry(String id) throws HomeUnreachable {
+        return findSettled(id).map(audit);
     }
 
     /** Waits for each home to list its calls that revivals have cost writes or a record. Returns those that have yet to. */
@@ -160,7 +166,7 @@ public final class Invocations {
 
     private InvocationReply replyWith(Entry entry) {
         try {
-            return new InvocationReply.Accepted(InvocationRecord.of(audit.apply(entry)));
+            return new InvocationReply.Accepted(audit.apply(entry));
         } catch (StoreException silence) {
             return new InvocationReply.Unknown(String.valueOf(silence.getMessage()));
         }

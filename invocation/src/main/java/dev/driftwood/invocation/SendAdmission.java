@@ -1,6 +1,7 @@
 package dev.driftwood.invocation;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
@@ -21,6 +22,7 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -176,7 +178,7 @@ final class SendAdmission {
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(described);
         boolean isOfAClient = origin.isEmpty() && !request.isPartOfAdmittedCall();
         boolean isNewWork = isOfAClient && knownObstacle.isEmpty();
-        Optional<Request> admitted = isOfAClient ? host.admit(described) : Optional.of(described);
+        Optional<Request> admitted = isOfAClient ? host.admit(described, this::pause) : Optional.of(described);
         if (origin.isPresent()) {
             host.countBackground(described);
         }
@@ -184,6 +186,10 @@ final class SendAdmission {
                 ? new Admitted(new Permit(
                         admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))
                 : OVERLOADED;
+    }
+
+    private void pause(Duration time) {
+        var _ = Deadline.after(clock, time).pause(time);
     }
 
     private Request describe(InvocationRequest request, Optional<Origin> origin, Code code) {

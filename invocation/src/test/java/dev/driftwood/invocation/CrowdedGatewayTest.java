@@ -109,7 +109,7 @@ class CrowdedGatewayTest {
         var waiting = new Semaphore(0);
         Runnable call = () -> {
             Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), here);
-            attempt.lodgeWith(guestMemoryPool.newLodger(0, () -> 0));
+            attempt.useMemoryLease(guestMemoryPool.newLease(0, () -> 0));
             pool.run(attempt, () -> {
                 try (var _ = pool.begin()) {
                     waiting.release();

@@ -6,11 +6,11 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.VirtualClock;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeTransactionDecider;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.LedgerTable;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.RoundRecovery;
-import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.TransactionRecovery;
 import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.trigger.SimulatedShards;
@@ -51,7 +51,8 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
     public final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, this::shardOf);
 
     private final SimulatedShards shards;
-    private final RoundStates rounds = new RoundStates(homes, LookUps.breakerOfOneHealthyShard());
+    private final HomeTransactionDecider transactions =
+            new HomeTransactionDecider(homes, LookUps.breakerOfOneHealthyShard());
     private IntConsumer beforeEachEntry = _ -> {};
     private int entries;
 
@@ -64,7 +65,7 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
     }
 
     public Commits commits() {
-        return new Committer(this, new InlineEncoder(), rounds);
+        return new Committer(this, new InlineEncoder(), transactions);
     }
 
     public Deadline deadline() {
@@ -73,7 +74,7 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
 
     /** As a client reads it. It has no version if it is absent. */
     public Version read(String key) {
-        return new StagedRowResolver(this, rounds)
+        return new StagedRowResolver(this, transactions)
                 .look(ObjectName.parse(key), deadline())
                 .getVersion();
     }
@@ -88,7 +89,7 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
                 });
         var node = new InvocationRecovery.Surroundings(
                 homes,
-                new RoundRecovery(homes, commits(), clock),
+                new TransactionRecovery(homes, commits(), clock),
                 new V37Closing(homes, commits(), clock),
                 LookUps.breakerOfOneHealthyShard(),
                 runner,

@@ -57,8 +57,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         .build());
 
         assertThat(invoke("id"))
-                .isEqualTo(new InvocationReply.Accepted(
-                        InvocationRecord.of(homes.find("id").orElseThrow())));
+                .isEqualTo(new InvocationReply.Accepted(homes.find("id").orElseThrow()));
     }
 
     @Test

@@ -79,7 +79,7 @@ public final class Main {
         }
         Thread.setDefaultUncaughtExceptionHandler(Main::onUncaught);
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
-        try (var _ = new DataLock(config.dataDir());
+        try (var _ = new DataFolderLock(config.dataDir());
                 var port = Node.portOf(config)) {
             KernelRequirementsCheck.of(config.dataDir()).warnings().forEach(log::warn);
             while (!stopping) {

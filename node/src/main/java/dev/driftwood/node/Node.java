@@ -32,7 +32,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.store.ReplicatedStore;
 import dev.driftwood.store.file.DiskFolders;
-import dev.driftwood.store.file.RetiredFiles;
+import dev.driftwood.store.file.RetiredMemberFileLinks;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -68,12 +68,12 @@ final class Node implements AutoCloseable {
     Node(NodeConfig config, Identity identity, ClientPort port) throws IOException {
         DiskFolders disks = config.store().folders();
         for (Path retired : identity.retiredFolders()) {
-            RetiredFiles.keep(disks, retired);
+            RetiredMemberFileLinks.keep(disks, retired);
         }
         own(new PeriodicTask(
                         "retired-files",
                         RETIRED_FILES_INTERVAL,
-                        () -> RetiredFiles.keepOnly(disks, identity.retiredFolders())))
+                        () -> RetiredMemberFileLinks.keepOnly(disks, identity.retiredFolders())))
                 .start();
         own(new SpareCarriers());
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

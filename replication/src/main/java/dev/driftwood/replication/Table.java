@@ -37,8 +37,8 @@ public interface Table extends TableView {
         return commandFormat().compareTo(FormatVersion.V40) <= 0;
     }
 
-    default boolean isCommandFromV44OrEarlier() {
-        return commandFormat().compareTo(FormatVersion.V44) <= 0;
+    default boolean isCommandFromV47OrEarlier() {
+        return commandFormat().compareTo(FormatVersion.V47) <= 0;
     }
 
     /** A machine may do what is new in a format only once its group has reached that format. */

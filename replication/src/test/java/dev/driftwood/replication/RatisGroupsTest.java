@@ -12,10 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,30 @@ class RatisGroupsTest {
             assertThat(cluster.node(0).replica().orElseThrow().context().index())
                     .as("entries used for 400 commands")
                     .isLessThan(400);
+        }
+    }
+
+    @Test
+    void aCommandThatTheLeadersGateSendsBackIsSentAgainAndAppliesOnce() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            var asked = new AtomicInteger();
+            var openPasses = new AtomicInteger();
+            for (int number = 0; number < 3; number++) {
+                cluster.node(number).groups().guardWith((_, _, _) -> {
+                    if (asked.incrementAndGet() <= 2) {
+                        return Optional.empty();
+                    }
+                    openPasses.incrementAndGet();
+                    return Optional.of(openPasses::decrementAndGet);
+                });
+            }
+
+            cluster.node(1).append("held");
+
+            assertThat(asked).hasValueGreaterThan(2);
+            assertThat(openPasses).hasValue(0);
+            assertThat(cluster.node(2).items()).containsExactly("held");
         }
     }
 

@@ -19,7 +19,7 @@ import dev.driftwood.replication.wire.RecallRequest;
 import dev.driftwood.replication.wire.Recollection;
 import dev.driftwood.replication.wire.Testify;
 import dev.driftwood.replication.wire.Witnessed;
-import dev.driftwood.replication.witness.UntilRebootFile;
+import dev.driftwood.replication.witness.BootScopedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -224,7 +224,7 @@ class RebootsTest {
             leader.save("first");
             node.stop();
             Path disk = copy(node.folder, folder.resolve("copy"));
-            Path bootFile = UntilRebootFile.pathOf(node.id().toString());
+            Path bootFile = BootScopedFile.pathOf(node.id().toString());
             byte[] memory = Files.readAllBytes(bootFile);
 
             node.powerOff();

@@ -28,7 +28,7 @@ import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.replication.wire.Pulse;
 import dev.driftwood.replication.wire.Rest;
-import dev.driftwood.replication.witness.UntilRebootFile;
+import dev.driftwood.replication.witness.BootScopedFile;
 import dev.driftwood.replication.witness.Witnesses;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -336,7 +336,7 @@ final class TestCluster implements AutoCloseable {
                     0,
                     batching.apply(transport));
             address = transport.address();
-            UntilRebootFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
+            BootScopedFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
             retired = false;
             identity.onRetirement(() -> retired = true);
             groups.register(new Lists());
@@ -361,7 +361,7 @@ final class TestCluster implements AutoCloseable {
         /** Stops it, and its machine forgets it. */
         void powerOff() throws IOException {
             stop();
-            Files.deleteIfExists(UntilRebootFile.pathOf(id().toString()));
+            Files.deleteIfExists(BootScopedFile.pathOf(id().toString()));
         }
 
         Address address() {

@@ -5,7 +5,7 @@ import static dev.driftwood.replication.RestoredImagesTest.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.replication.TestCluster.Node;
-import dev.driftwood.replication.witness.UntilRebootFile;
+import dev.driftwood.replication.witness.BootScopedFile;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,7 +93,7 @@ class WitnessLimitsTest {
             cluster.node(2).stop();
             node.stop();
             Path disk = copy(node.folder, folder.resolve("copy"));
-            Path bootFile = UntilRebootFile.pathOf(node.id().toString());
+            Path bootFile = BootScopedFile.pathOf(node.id().toString());
             byte[] memory = Files.readAllBytes(bootFile);
             cluster.runUntil(node.start().groups()::isReady);
             cluster.node(0).save("second");

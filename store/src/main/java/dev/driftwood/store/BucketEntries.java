@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The buckets' entries in the {@link Catalog}. {@link Buckets} says how they may change. */
-record BucketEntries(Catalog catalog) implements BucketIds {
+public record BucketEntries(Catalog catalog) implements BucketIds {
     static final CatalogSection<BucketRecord> BUCKETS = new CatalogSection<>("buckets", BucketRecord.parser());
 
     private static final Logger log = LoggerFactory.getLogger(BucketEntries.class);
@@ -76,7 +76,7 @@ record BucketEntries(Catalog catalog) implements BucketIds {
         return liveIn(snapshot, bucket).map(entry -> entry.value().getId()).orElse(0L);
     }
 
-    static BucketSighting sightIn(CatalogSnapshot snapshot, String bucket) {
+    public static BucketSighting sightIn(CatalogSnapshot snapshot, String bucket) {
         return BucketSighting.newBuilder()
                 .setId(idIn(snapshot, bucket))
                 .setSeenIn(revisionFor(bucket, snapshot))

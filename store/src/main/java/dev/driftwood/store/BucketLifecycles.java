@@ -1,8 +1,8 @@
 package dev.driftwood.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.lifecycle.BucketLifecycle;
@@ -77,16 +77,12 @@ public record BucketLifecycles(Catalog catalog, ShardClient shards, InstantSourc
         ByteString stored = BucketEntries.liveIn(snapshot, bucket)
                 .map(entry -> entry.value().getSettingsMap().get(SETTING))
                 .orElse(ByteString.EMPTY);
-        try {
-            return new BucketLifecycle(
-                    bucket,
-                    BucketEntries.sightIn(snapshot, bucket),
-                    BucketVersioning.in(snapshot, bucket),
-                    LifecycleRules.parseFrom(stored).getRulesList().stream()
-                            .filter(LifecycleRule::getIsEnabled)
-                            .toList());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the lifecycle rules of " + bucket + " are malformed", e);
-        }
+        return new BucketLifecycle(
+                bucket,
+                BucketEntries.sightIn(snapshot, bucket),
+                BucketVersioning.in(snapshot, bucket),
+                Messages.parse(LifecycleRules.parser(), stored).getRulesList().stream()
+                        .filter(LifecycleRule::getIsEnabled)
+                        .toList());
     }
 }

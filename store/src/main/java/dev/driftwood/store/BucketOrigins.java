@@ -1,8 +1,8 @@
 package dev.driftwood.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogSnapshot;
@@ -111,10 +111,6 @@ public record BucketOrigins(Catalog catalog, ShardClient shards) {
     }
 
     private static OriginRecord decode(ByteString stored) {
-        try {
-            return OriginRecord.parseFrom(stored);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a bucket's origin is malformed", e);
-        }
+        return Messages.parse(OriginRecord.parser(), stored);
     }
 }

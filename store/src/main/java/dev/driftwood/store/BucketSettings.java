@@ -118,9 +118,9 @@ public record BucketSettings(Catalog catalog) {
         if (missed.isEmpty()) {
             return;
         }
-        if (missed.size() <= UnfinishedShards.MOST) {
+        if (missed.size() <= BucketChangeProgress.MOST) {
             new BucketEntries(catalog).tidy(entry, transaction -> {
-                ShardsLeft left = UnfinishedShards.encode(missed, entry.name(), transaction);
+                ShardsLeft left = BucketChangeProgress.encode(missed, entry.name(), transaction);
                 BucketEntries.put(entry.name(), entry.value().toBuilder().setUnfenced(left), transaction);
             });
         }
@@ -128,7 +128,7 @@ public record BucketSettings(Catalog catalog) {
     }
 
     private static Optional<List<HashRange>> unfencedIn(CatalogSection.Entry<BucketRecord> entry) {
-        return UnfinishedShards.decode(entry.value().getUnfenced(), entry);
+        return BucketChangeProgress.decode(entry.value().getUnfenced(), entry);
     }
 
     private static Optional<ByteString> valueIn(Optional<CatalogSection.Entry<BucketRecord>> entry, String name) {

@@ -15,7 +15,7 @@ import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogTransaction;
-import dev.driftwood.store.listing.EmptinessCheck;
+import dev.driftwood.store.listing.BucketEmptinessCheck;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.BucketRecord;
@@ -37,7 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p><b>Why a deleted bucket has no objects.</b> Every write names the revision of the catalog's segment in which its
  * writer found the bucket open. A deletion marks the bucket as closing, and has every shard refuse writes that name an
  * earlier revision. Those that name a later one have seen the mark or its removal. So while the entry is unchanged no write
- * can apply, however old it is and whoever sends it. The deletion then waits for the rounds that have rows in it, lists it, and deletes it only if it is empty
+ * can apply, however old it is and whoever sends it. The deletion then waits for the transactions that have rows in it, lists it, and deletes it only if it is empty
  * and the entry is still unchanged. A revival can lose a mark's removal, so a mark from before one is made anew. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
  * of them. Writers to the segment's other buckets read the catalog again, and go on.
  *
@@ -58,12 +58,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Buckets {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
-    private final EmptinessCheck emptiness;
+    private final BucketEmptinessCheck emptiness;
     private final Catalog catalog;
     private final BucketEntries entries;
     private final SecureRandom random = new SecureRandom();
 
-    Buckets(EmptinessCheck emptiness, Catalog catalog) {
+    Buckets(BucketEmptinessCheck emptiness, Catalog catalog) {
         this.emptiness = emptiness;
         this.catalog = catalog;
         this.entries = new BucketEntries(catalog);
@@ -163,7 +163,7 @@ final class Buckets {
 
     /** Returns nothing if somebody else changed the entry first. */
     private Optional<BucketRemoval> decide(Entry<BucketRecord> closing, Deadline deadline) {
-        EmptinessCheck.Result result;
+        BucketEmptinessCheck.Result result;
         try {
             List<HashRange> shards = uncheckedShardsOf(closing).orElseGet(emptiness::allShards);
             result = emptiness.behindFence(closing.name(), BUCKETS.revisionOf(closing), shards, deadline);
@@ -186,20 +186,20 @@ final class Buckets {
     }
 
     private void leaveToTheNextDeletion(Entry<BucketRecord> closing, List<HashRange> unchecked) {
-        if (unchecked.size() > UnfinishedShards.MOST) {
+        if (unchecked.size() > BucketChangeProgress.MOST) {
             entries.reopen(closing);
             return;
         }
         entries.tidy(closing, transaction -> {
             if (isMarked(closing, transaction)) {
-                ShardsLeft left = UnfinishedShards.encode(unchecked, closing.name(), transaction);
+                ShardsLeft left = BucketChangeProgress.encode(unchecked, closing.name(), transaction);
                 put(closing.name(), closing.value().toBuilder().setUnchecked(left), transaction);
             }
         });
     }
 
     private static Optional<List<HashRange>> uncheckedShardsOf(Entry<BucketRecord> entry) {
-        return UnfinishedShards.decode(entry.value().getUnchecked(), entry);
+        return BucketChangeProgress.decode(entry.value().getUnchecked(), entry);
     }
 
     /** Returns whether this call deleted the bucket. If so, no node believes in it any more. */

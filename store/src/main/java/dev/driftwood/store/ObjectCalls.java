@@ -3,12 +3,12 @@ package dev.driftwood.store;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
-import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.AppendPosition;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.LockAnswer;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.listing.Listings;
 import dev.driftwood.store.object.Bucket;
@@ -30,18 +30,18 @@ public interface ObjectCalls {
     KeyState lookUp(ObjectName name, Deadline deadline);
 
     /** Asks for the key's turn, which begins after the commits to it that are under way. Its holder may ask again. */
-    TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline);
+    LockAnswer<KeyState> lookUpInTurn(ObjectName name, KeyLock turn, Deadline deadline);
 
     /**
      * Takes a turn that appends share: says at once what this one will find, if those before it commit. Name it in the {@link ChangeSet}.
      *
      * @param beside the other keys of its commit. It waits for those in line that have one of them too
      */
-    TurnAnswer<AppendPlace> joinAppends(
-            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline);
+    LockAnswer<AppendPosition> joinAppends(
+            ObjectName name, KeyLock turn, long length, List<ObjectName> beside, Deadline deadline);
 
     /** Call it a few times a second. Never blocks. */
-    void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity);
+    void renewTurn(ObjectName name, long holder, KeyLock.Activity activity);
 
     /** For a holder that will not write the key after all. Never blocks. */
     void endTurn(ObjectName name, long holder);

@@ -2,7 +2,8 @@ package dev.driftwood.store;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.TransactionDecider;
+import dev.driftwood.store.erasure.Erasures;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
@@ -79,8 +80,8 @@ public interface ObjectStore extends ObjectCalls {
     /** Whether the write that was given this version is known to be lost. That is no longer known once the key has been forgotten. */
     boolean isLostInARevival(ObjectName name, long version, Deadline deadline);
 
-    /** Says who decides the rounds whose rows this node meets. Call it once, before the node starts. */
-    void resolveRoundsAt(RoundHomes homes);
+    /** Says who decides the transactions whose rows this node meets. Call it once, before the node starts. */
+    void resolveTransactionsAt(TransactionDecider homes);
 
     /** The metadata that every node keeps in memory, of which buckets are one section. */
     Catalog catalog();
@@ -103,6 +104,8 @@ public interface ObjectStore extends ObjectCalls {
     BucketVersioning versioning();
 
     Origins origins();
+
+    Erasures erasures();
 
     /**
      * The condition under which a write directly follows that version or delete marker, however late it is applied. Nothing if

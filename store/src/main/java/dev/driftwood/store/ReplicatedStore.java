@@ -17,18 +17,20 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.catalog.LeaseTree;
-import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.AppendPosition;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
 import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.LockAnswer;
 import dev.driftwood.store.commit.StagedRowResolver;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.TransactionDecider;
 import dev.driftwood.store.copy.DownloadTracker;
 import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
+import dev.driftwood.store.erasure.Erasures;
+import dev.driftwood.store.erasure.PrefixEraser;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BufferPool;
 import dev.driftwood.store.file.DeletionFence;
@@ -37,8 +39,9 @@ import dev.driftwood.store.index.BucketIndexes;
 import dev.driftwood.store.index.IndexMachine;
 import dev.driftwood.store.lifecycle.LifecycleEnforcer;
 import dev.driftwood.store.lifecycle.MajorityClock;
-import dev.driftwood.store.listing.EmptinessCheck;
+import dev.driftwood.store.listing.BucketEmptinessCheck;
 import dev.driftwood.store.listing.Listings;
+import dev.driftwood.store.lock.LockService;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
@@ -60,11 +63,10 @@ import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.read.ReaderResources;
 import dev.driftwood.store.read.VersionLookUp;
+import dev.driftwood.store.revival.RevivalTasks;
 import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.store.turn.TurnService;
 import dev.driftwood.store.upkeep.BucketUsageMeter;
-import dev.driftwood.store.upkeep.RevivedCatalogRepair;
 import dev.driftwood.store.upkeep.ShardSizes;
 import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
@@ -83,6 +85,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -103,20 +106,17 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final Listings listings;
     private final StoreMaintenance upkeep;
     private final Counter refusedReads;
-    private final LateBoundHomes homes = new LateBoundHomes();
+    private final LateBoundTransactionDecider homes = new LateBoundTransactionDecider();
     private final UploadingEncoder encoder;
     private final Commits commits;
-    private final TurnService turns;
-    private final PeriodicTask staleRows;
+    private final LockService turns;
+    private final List<PeriodicTask> tasks = new ArrayList<>();
     private final BucketLifecycles lifecycles;
     private final BucketVersioning versioning;
     private final Origins origins;
+    private final Erasures erasures;
     private final LifecycleEnforcer enforcer;
-    private final PeriodicTask expiry;
-    private final PeriodicTask catalogRepair;
-    private final PeriodicTask usage;
     private final ShardSizes sizes;
-    private final PeriodicTask sizing;
 
     public ReplicatedStore(
             StoreSettings settings,
@@ -145,14 +145,9 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         new LeaseTree(transport, maps::current).join(catalog);
         var bucketIds = new BucketEntries(catalog);
         shards = new ShardClient(groups, maps, bucketIds);
-        upkeep = new StoreMaintenance(
-                new StoreMaintenance.Node(
-                        transport.self(), settings, shards, shelf, deletionFence, transport.lag()::isStarved),
-                bucketIds,
-                new LostBuckets(this, catalog, MonotonicClock.SYSTEM)::recover,
-                transport,
-                puller,
-                meters);
+        var storage = new StoreMaintenance.Node(
+                transport.self(), settings, shards, shelf, deletionFence, transport.lag()::isStarved);
+        upkeep = new StoreMaintenance(storage, transport, puller, meters);
         var uploads = new UploadResources(
                 shards, transport, shelf, deletionFence, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth));
         var port = new ClusterShardPort(uploads);
@@ -167,9 +162,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var indexes = new BucketIndexes(catalog, BucketEntries.BUCKETS, groups, shards::lastRevival);
         var listed = new Listings.Node(groups, maps::current, shards, rows, catalog);
         listings = new Listings(listed, indexes, sixteenth, MonotonicClock.SYSTEM);
+        var copies = new FileCache(shelf, cacheBytes, heat, System::nanoTime);
         RemoteFiles remote = new RemoteFiles(
                 puller,
-                new FileCache(shelf, cacheBytes, heat, System::nanoTime),
+                copies,
                 new DownloadTracker(transport, maps, liveness),
                 new Budget("read-ahead", 3 * sixteenth),
                 meters);
@@ -182,31 +178,36 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new HolderDiskLoads(transport, maps, liveness),
                 upkeep,
                 StoreCounter.READ.in(meters, "from", "here"));
-        buckets = new Buckets(new EmptinessCheck(listed), catalog);
+        buckets = new Buckets(new BucketEmptinessCheck(listed), catalog);
         lifecycles = new BucketLifecycles(catalog, shards, InstantSource.system());
         versioning = new BucketVersioning(this, catalog, shards, rows, this::copyFromOrigin);
         var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
-        expiry = new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer);
-        catalogRepair = new PeriodicTask(
-                "store-catalog",
-                RevivedCatalogRepair.INTERVAL,
-                new RevivedCatalogRepair(shards, catalog, MonotonicClock.SYSTEM));
-        usage = new PeriodicTask(
-                "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters));
+        tasks.add(new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer));
+        tasks.addAll(RevivalTasks.of(this, storage, bucketIds, MonotonicClock.SYSTEM));
+        tasks.add(new PeriodicTask(
+                "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters)));
         sizes = new ShardSizes(shards, MonotonicClock.SYSTEM);
-        sizing = new PeriodicTask("store-sizes", ShardSizes.INTERVAL, sizes);
+        tasks.add(new PeriodicTask("store-sizes", ShardSizes.INTERVAL, sizes));
         var permits = new BucketWritePermits(catalog, indexes, this::copyFromOrigin);
         var dates = new VerifiedWallClock(InstantSource.system(), MonotonicClock.SYSTEM, time);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
         origins = new Origins(new Origins.Node(this, transport, groups, maps::current, shards, MonotonicClock.SYSTEM));
+        erasures = new Erasures(
+                new PrefixEraser(this, shards, InstantSource.system(), MonotonicClock.SYSTEM),
+                transport,
+                groups,
+                maps::current,
+                copies,
+                settings.keepReplaced());
+        erasures.await("object files", upkeep::sweptErasure);
 
-        turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
+        turns = new LockService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
         turns.serve();
         commits = new Committer(port, encoder, homes, turns::appendInLine);
         var resolver = new StaleRowResolver(shards, port, rows, MonotonicClock.SYSTEM);
-        staleRows = new PeriodicTask("store-rows", StaleRowResolver.INTERVAL, resolver);
+        tasks.add(new PeriodicTask("store-rows", StaleRowResolver.INTERVAL, resolver));
         Gauge.builder("driftwood.store.blocked.keys", resolver::blockedKeys)
                 .description("Keys of the shards that this node leads, whose commit's home does not answer")
                 .register(meters);
@@ -242,11 +243,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     public void start() {
         upkeep.start();
-        staleRows.start();
-        expiry.start();
-        catalogRepair.start();
-        usage.start();
-        sizing.start();
+        tasks.forEach(PeriodicTask::start);
         listings.start();
         origins.start();
         readers.remote().start();
@@ -271,25 +268,30 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public Erasures erasures() {
+        return erasures;
+    }
+
+    @Override
     public Origins origins() {
         return origins;
     }
 
     @Override
-    public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline) {
+    public LockAnswer<KeyState> lookUpInTurn(ObjectName name, KeyLock turn, Deadline deadline) {
         origins.copy(name, deadline);
         return turns.take(name, turn, () -> lookUp(name, deadline));
     }
 
     @Override
-    public TurnAnswer<AppendPlace> joinAppends(
-            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline) {
+    public LockAnswer<AppendPosition> joinAppends(
+            ObjectName name, KeyLock turn, long length, List<ObjectName> beside, Deadline deadline) {
         origins.copy(name, deadline);
         return turns.joinAppends(name, turn, length, beside, () -> lookUp(name, deadline));
     }
 
     @Override
-    public void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity) {
+    public void renewTurn(ObjectName name, long holder, KeyLock.Activity activity) {
         turns.renew(name, holder, activity);
     }
 
@@ -353,7 +355,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public void resolveRoundsAt(RoundHomes actual) {
+    public void resolveTransactionsAt(TransactionDecider actual) {
         homes.bind(actual);
     }
 
@@ -503,11 +505,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public void close() {
         readers.remote().close();
-        staleRows.close();
-        expiry.close();
-        catalogRepair.close();
-        usage.close();
-        sizing.close();
+        tasks.forEach(PeriodicTask::close);
         origins.close();
         listings.close();
         upkeep.close();

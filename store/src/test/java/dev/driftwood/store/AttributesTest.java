@@ -8,6 +8,7 @@ import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.WriteResult;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class AttributesTest extends StoreScenario {
@@ -15,7 +16,8 @@ class AttributesTest extends StoreScenario {
     void anAppendDropsOnlyTheAttributesThatDescribeTheBytes() {
         WriteResult first = put(new byte[] {1});
         for (String attribute : List.of("@tags", "@content-checksum")) {
-            assertThat(a.store().write(new Mutation.SetAttribute(NAME, attribute, "set"), deadline()))
+            assertThat(a.store()
+                            .write(new Mutation.SetAttribute(NAME, attribute, "set", OptionalLong.empty()), deadline()))
                     .isEqualTo(first);
         }
         a.store().write(new Mutation.Append(NAME, ByteString.copyFromUtf8("more")), deadline());

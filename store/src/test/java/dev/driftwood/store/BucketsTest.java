@@ -18,7 +18,7 @@ import dev.driftwood.store.commit.CommitResult;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.PreparedChanges;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
@@ -86,7 +86,7 @@ class BucketsTest extends StoreScenario {
                             PHOTO, Optional.empty(), new KeyEdit.Append(List.of(new ContentPiece.Bytes(TEXT))), 0);
                     CommitResult result = store.commits()
                             .prepare(ChangeSet.of(List.of(append)), deadline())
-                            .commitOne(new Round(PHOTO.hash(), 1, 1, 0, 0), 0, () -> deadline());
+                            .commitOne(new Transaction(PHOTO.hash(), 1, 1, 0, 0), 0, () -> deadline());
                     yield result instanceof CommitResult.Rejected(var _, var reason)
                             ? new WriteResult.Rejected(reason)
                             : List.copyOf(((CommitResult.Applied) result)
@@ -140,7 +140,7 @@ class BucketsTest extends StoreScenario {
         ByteString old = ByteString.copyFromUtf8("old");
         assertThat(a.store().write(new Mutation.Put(PHOTO, old, Metadata.NONE, Condition.ALWAYS), deadline()))
                 .isInstanceOf(WriteResult.Written.class);
-        Round before = stageThePhoto();
+        Transaction before = stageThePhoto();
 
         assertThat(a.store().versioning().set(BUCKET, true, deadline())).isTrue();
 
@@ -154,10 +154,10 @@ class BucketsTest extends StoreScenario {
 
     @Test
     void aBucketIsNotDeletedUnderACommittedRow() {
-        Round round = stageThePhoto();
+        Transaction transaction = stageThePhoto();
         outsider.groups().intercept((_, machine, isProposal) -> {
             if (isProposal && machine.equals(ObjectMachine.ID)) {
-                var _ = rig.homes.commit(round);
+                var _ = rig.homes.commit(transaction);
             }
         });
 
@@ -167,10 +167,10 @@ class BucketsTest extends StoreScenario {
 
     @Test
     void deletingABucketAbortsARoundThatStaysOpenInIt() {
-        Round round = stageThePhoto();
+        Transaction transaction = stageThePhoto();
 
         assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
-        assertThat(rig.homes.commit(round)).isFalse();
+        assertThat(rig.homes.commit(transaction)).isFalse();
         assertGone();
     }
 
@@ -186,20 +186,20 @@ class BucketsTest extends StoreScenario {
     @Test
     void aRevivedShardStagesRowsOnceItHasItsFencesBack() {
         rig.log.leaveAReplicaOfTheShardBehind().run();
-        Round round = stageThePhoto();
+        Transaction transaction = stageThePhoto();
 
-        assertThat(rig.homes.commit(round)).isTrue();
+        assertThat(rig.homes.commit(transaction)).isTrue();
         assertThat(a.read(PHOTO)).isEqualTo(TEXT.toByteArray());
     }
 
-    private Round stageThePhoto() {
-        Round round = rig.homes.open();
+    private Transaction stageThePhoto() {
+        Transaction transaction = rig.homes.open();
         assertThat(outsider.store()
                         .commits()
                         .prepare(PUTTING_THE_PHOTO, deadline())
-                        .stage(round, 0, Optional.empty(), deadline()))
+                        .stage(transaction, 0, Optional.empty(), deadline()))
                 .isEqualTo(new CommitResult.Staged());
-        return round;
+        return transaction;
     }
 
     private ByteString prepareThePhoto() {

@@ -90,7 +90,7 @@ class ReceiptExpiryTest {
                 var store = new ReplicatedStore(
                         settings, transport, maps, new PeerSuspicion(transport, maps), shards, meters)) {
             maps.offer(shards.map(new Member(ShardsInMemory.HOLDER, Role.STORAGE, "r0", transport.address())));
-            store.resolveRoundsAt(new ScriptedHomes());
+            store.resolveTransactionsAt(new ScriptedHomes());
             store.start();
 
             assertThat(eventually().until(this::labelsOfReceipts, left -> left.size() < homes.size()))

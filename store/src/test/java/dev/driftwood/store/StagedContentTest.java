@@ -14,7 +14,7 @@ import dev.driftwood.store.commit.CommitResult;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.PreparedChanges;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
@@ -94,7 +94,7 @@ class StagedContentTest extends StoreScenario {
     @Test
     void aRowKeepsItsFileFromCollectionUntilItIsDropped() {
         var _ = upload(OTHER);
-        Round round = stage(prepare(LARGE));
+        Transaction transaction = stage(prepare(LARGE));
         eventually().until(() -> a.files().size() == 2);
         rig.ageEverything();
         a.store().start();
@@ -102,14 +102,14 @@ class StagedContentTest extends StoreScenario {
         assertThat(namedFiles()).hasSize(1);
         assertThat(a.files()).hasSize(1);
 
-        b.store().commits().drop(round, List.of(NAME), deadline());
+        b.store().commits().drop(transaction, List.of(NAME), deadline());
 
         eventually().until(() -> a.files().isEmpty());
     }
 
     @Test
     void aNewcomerIsFitOnlyOnceItHasARowsFileAndTheRowThenApplies() {
-        Round round = stage(prepare(LARGE));
+        Transaction transaction = stage(prepare(LARGE));
         rig.setRoster(ids(a, b, c), outsider.id());
         outsider.store().start();
         eventually().until(outsider.groups()::mayBePromoted);
@@ -117,7 +117,7 @@ class StagedContentTest extends StoreScenario {
         List.of(a, b, c).forEach(Node::kill);
         rig.ageEverything();
 
-        commit(round);
+        commit(transaction);
 
         assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
     }
@@ -160,7 +160,7 @@ class StagedContentTest extends StoreScenario {
     void droppingALateRowDoesNotTakeItsFileFromTheRoundThatFollowed() {
         var append = new Change(NAME, Optional.empty(), new KeyEdit.Append(List.of(upload(NAME))), 0);
         ChangeSet changes = ChangeSet.of(List.of(append));
-        Round aborted = stage(outsider.store().commits().prepare(changes, deadline()));
+        Transaction aborted = stage(outsider.store().commits().prepare(changes, deadline()));
         rig.homes.end(aborted);
         commit(stage(outsider.store().commits().prepare(changes, deadline())));
 
@@ -179,17 +179,17 @@ class StagedContentTest extends StoreScenario {
         IntStream.range(0, 3).forEach(_ -> put(small));
         a.store().write(new Mutation.Delete(NAME, Condition.ALWAYS), deadline());
         rig.ageEverything();
-        Round round = stage(prepare(bytes(small)));
+        Transaction transaction = stage(prepare(bytes(small)));
         rig.ageEverything();
 
-        commit(round);
+        commit(transaction);
 
         assertThat(a.read(NAME)).isEqualTo(small);
     }
 
     @Test
     void fullDisksRefuseStagingButNeverApplying() {
-        Round round = stage(prepare(bytes(new byte[] {1})));
+        Transaction transaction = stage(prepare(bytes(new byte[] {1})));
         for (Node holder : List.of(a, b, c)) {
             rig.log.apply(Command.newBuilder()
                     .setCramped(
@@ -197,7 +197,7 @@ class StagedContentTest extends StoreScenario {
         }
         rig.log.script(ScriptedLog.Fate.SHORT_OF_ROOM);
 
-        commit(round);
+        commit(transaction);
 
         assertThat(a.read(NAME)).containsExactly(1);
         assertThatThrownBy(() -> stage(prepare())).isInstanceOf(StoreException.DiskFull.class);
@@ -267,17 +267,17 @@ class StagedContentTest extends StoreScenario {
         return outsider.store().commits().prepare(ChangeSet.of(List.of(put)), deadline());
     }
 
-    private Round stage(PreparedChanges changes) {
-        Round round = rig.homes.open();
-        assertThat(changes.stage(round, 0, Optional.empty(), deadline())).isEqualTo(new CommitResult.Staged());
-        return round;
+    private Transaction stage(PreparedChanges changes) {
+        Transaction transaction = rig.homes.open();
+        assertThat(changes.stage(transaction, 0, Optional.empty(), deadline())).isEqualTo(new CommitResult.Staged());
+        return transaction;
     }
 
-    private void commit(Round round) {
-        assertThat(rig.homes.commit(round)).isTrue();
-        assertThat(outsider.store().commits().apply(round, List.of(NAME), deadline()))
+    private void commit(Transaction transaction) {
+        assertThat(rig.homes.commit(transaction)).isTrue();
+        assertThat(outsider.store().commits().apply(transaction, List.of(NAME), deadline()))
                 .containsKey(NAME);
-        rig.homes.end(round);
+        rig.homes.end(transaction);
     }
 
     private List<Ticket> namedFiles() {

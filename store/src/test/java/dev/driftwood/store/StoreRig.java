@@ -168,7 +168,7 @@ final class StoreRig implements AutoCloseable {
                 Optional.of(1000L * MIB),
                 scrubPause);
         var store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), groups, meters);
-        store.resolveRoundsAt(homes);
+        store.resolveTransactionsAt(homes);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(
                 store, transport, maps, groups, meters, settings.folders().main()));

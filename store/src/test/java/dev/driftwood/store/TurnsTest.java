@@ -4,16 +4,18 @@ import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.LockAnswer;
+import dev.driftwood.store.commit.Transaction;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ShardView;
 import java.util.List;
 import java.util.Map;
@@ -51,13 +53,26 @@ class TurnsTest extends StoreScenario {
 
     @Test
     void aTurnBeginsAfterTheCommitsThatAreUnderWay() {
-        Round round = rig.homes.open();
+        Transaction transaction = rig.homes.open();
         var blind = ChangeSet.of(List.of(new Change(NAME, Optional.empty(), LINE, 0)));
-        b.store().commits().prepare(blind, deadline()).stage(round, 0, Optional.empty(), deadline());
-        rig.homes.commit(round);
+        b.store().commits().prepare(blind, deadline()).stage(transaction, 0, Optional.empty(), deadline());
+        rig.homes.commit(transaction);
 
         assertThat(append(c, take(c, 1, true), 1)).isInstanceOf(CommitResult.Applied.class);
         assertThat(a.read(NAME)).hasSize(2);
+    }
+
+    @Test
+    void aTurnThatIsNeverEndedHoldsAPlainWriteBackForItsWholeLease() {
+        Deadline earliestEnd = Deadline.after(KeyLock.USUAL_LEASE);
+        var _ = take(b, 1, true);
+
+        eventually().ignoreException(StoreException.Unavailable.class).until(() -> {
+            var _ = c.store().write(putting(new byte[1]), deadline());
+            return true;
+        });
+
+        assertThat(earliestEnd.hasPassed()).isTrue();
     }
 
     @Test
@@ -65,16 +80,16 @@ class TurnsTest extends StoreScenario {
         long before = rig.log.proposedBytes();
 
         var _ = take(b, 1, true);
-        var _ = c.store().lookUpInTurn(NAME, new KeyTurn(2, 2, false, true), deadline());
+        var _ = c.store().lookUpInTurn(NAME, new KeyLock(2, 2, false, true), deadline());
 
         assertThat(rig.log.proposedBytes()).isEqualTo(before);
         assertThat(rig.log.view(ShardView::stagedKeys)).isEmpty();
     }
 
     private static KeyState take(Node node, long holder, boolean hasLost) {
-        var turn = new KeyTurn(holder, holder, false, hasLost);
+        var turn = new KeyLock(holder, holder, false, hasLost);
         while (true) {
-            if (node.store().lookUpInTurn(NAME, turn, deadline()) instanceof TurnAnswer.Granted(var key)) {
+            if (node.store().lookUpInTurn(NAME, turn, deadline()) instanceof LockAnswer.Granted(var key)) {
                 return key;
             }
         }

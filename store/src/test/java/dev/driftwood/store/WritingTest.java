@@ -17,7 +17,7 @@ import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
@@ -95,13 +95,14 @@ class WritingTest extends StoreScenario {
     void aLargeNumberedAppendSentFromTwoNodesAppliesOnce() {
         var append = new KeyEdit.Append(List.of(new ContentPiece.Bytes(ByteString.copyFrom(random(MIB)))));
         ChangeSet changes = ChangeSet.of(List.of(new Change(NAME, Optional.empty(), append, 0)));
-        Round round = rig.homes.open();
-        CommitResult first = a.store().commits().prepare(changes, deadline()).commitOne(round, 0, () -> deadline());
+        Transaction transaction = rig.homes.open();
+        CommitResult first =
+                a.store().commits().prepare(changes, deadline()).commitOne(transaction, 0, () -> deadline());
 
-        assertThat(outsider.store().commits().prepare(changes, deadline()).commitOne(round, 0, () -> deadline()))
+        assertThat(outsider.store().commits().prepare(changes, deadline()).commitOne(transaction, 0, () -> deadline()))
                 .isEqualTo(first);
         WriteResult.Written settled =
-                b.store().commits().settle(round, NAME, 0, deadline()).orElseThrow();
+                b.store().commits().settle(transaction, NAME, 0, deadline()).orElseThrow();
         assertThat(first).isEqualTo(new CommitResult.Applied(Map.of(NAME, settled)));
         assertThat(c.read(NAME)).isEqualTo(random(MIB));
     }

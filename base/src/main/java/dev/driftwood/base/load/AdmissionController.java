@@ -3,18 +3,20 @@ package dev.driftwood.base.load;
 import dev.driftwood.base.DecayingCount;
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The one way into a node for clients' work. It answers at once, and holds nothing back. Thread-safe.
+ * The one way into a node for clients' work. Thread-safe.
  *
  * <p><b>The rule.</b> A request is refused if the node's unfinished work is more than ends within a <em>horizon</em>, at the
  * {@link NodePace} of late. By Little's law, what is admitted then takes about that long, whichever resource is short. Requests are
  * weighed by CPU time, but only against each other: a weight that is wrong is as wrong in the pace, and cancels out.
  *
- * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. An
- * overdue request may only be waiting for a dead shard or a slow disk. So it counts in full only while the cores are behind, as a
+ * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. If the
+ * node could serve all smaller flows in full, they are <em>bystanders</em>, and keep a burst's horizon.
+ * An overdue request may only be waiting for a dead shard or a slow disk. So it counts in full only while the cores are behind, as a
  * small call while nearly all calls are slow, and otherwise not at all.
  *
  * <p><b>Slowness alone refuses nothing.</b> A stall or a busy host makes calls slow at any load, and refusing some would not help the
@@ -52,6 +54,12 @@ public final class AdmissionController {
     private static final double DEVIATIONS = 2;
 
     private static final int FAR_MORE = 2;
+
+    /** With the flows that a hot object passes. */
+    private static final double MOST_OVER_THE_BOUND = 1.4;
+
+    /** As a share. While a surge is shut out, the pace is only the bystanders' own, and does not show whether they fit. */
+    private static final double LEAST_CORES_FOR_BYSTANDERS = 0.7;
 
     /** In cores, at least, and as a share of them. With each call counted as a waiting one, that is 25 calls a second. */
     private static final double LIGHT_LOAD = 0.5;
@@ -96,6 +104,11 @@ public final class AdmissionController {
 
     private static final Duration TIME_TO_ASK = Duration.ofMillis(30);
 
+    /** Less than the calls ahead of it take, and enough for a flood to have had most of its calls refused. */
+    private static final Duration SECOND_LOOK_AFTER = Duration.ofMillis(200);
+
+    private static final double REFUSED_BEYOND_ANY_BURST = 0.5;
+
     /** Every call has ended by then. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
 
@@ -110,9 +123,11 @@ public final class AdmissionController {
     private final RecentShare refusedOfLongCalls;
     private final DecayingCount onTheirWay;
     private final DecayingCount offered;
+    private final DecayingCount justAdmitted;
     private final RecentShare queuedAtCores;
     private long reviewedAt;
     private double greatestDemand;
+    private boolean doSmallerFlowsFit;
     private Duration lag = Duration.ZERO;
     private boolean isLagging;
     private boolean areCallsSlow;
@@ -127,6 +142,7 @@ public final class AdmissionController {
         reviewedAt = nanoTime.getAsLong();
         onTheirWay = new DecayingCount(TIME_TO_ASK, reviewedAt);
         offered = new DecayingCount(Duration.ofSeconds(1), reviewedAt);
+        justAdmitted = new DecayingCount(SECOND_LOOK_AFTER, reviewedAt);
         queuedAtCores = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
@@ -144,14 +160,50 @@ public final class AdmissionController {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
         noteSent(account, secondsOf(cpu), now);
-        boolean fits = fits(account, secondsOf(cpu), 0, now);
+        boolean fits = fits(account, secondsOf(cpu), 0, 0, now);
         if (flow.isOfCallers()) {
             noteVerdict(!fits, secondsOf(cpu), now);
         }
         if (fits) {
             add(account, cpu, request, FORGOTTEN_AFTER, now);
+            justAdmitted.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
         }
         return fits;
+    }
+
+    /**
+     * Whether a call that has just been admitted may start. If not, it has been refused and released.
+     *
+     * <p>A flood begins like a burst, and small calls share the cores, so if a burst's worth started beside a flood's refusals, all
+     * would be late. So those that a flood has no room for pause first, until it is known which this is.
+     */
+    public boolean confirm(Object request, Consumer<Duration> pause) {
+        if (!isInSuddenCrowd(request)) {
+            return true;
+        }
+        pause.accept(SECOND_LOOK_AFTER);
+        return passesSecondLook(request);
+    }
+
+    private synchronized boolean isInSuddenCrowd(Object request) {
+        long now = review();
+        return justAdmitted.at(now) > HORIZON_OF_A_FLOOD * Math.max(cores, pace.at(now)) && !fitsAFlood(request, now);
+    }
+
+    private synchronized boolean passesSecondLook(Object request) {
+        long now = review();
+        boolean passes = refused.at(now) < REFUSED_BEYOND_ANY_BURST || fitsAFlood(request, now);
+        if (!passes) {
+            release(request, false);
+        }
+        return passes;
+    }
+
+    private boolean fitsAFlood(Object request, long now) {
+        return unfinished
+                .find(request)
+                .map(call -> !call.account.flow.isOfCallers() || fits(call.account, call.work, -call.work, 1, now))
+                .orElse(true);
     }
 
     /**
@@ -161,7 +213,7 @@ public final class AdmissionController {
     public synchronized boolean mayAdmit(AdmissionFlow flow, Duration cpu) {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
-        boolean fits = fits(account, secondsOf(cpu), onTheirWay.at(now), now);
+        boolean fits = fits(account, secondsOf(cpu), onTheirWay.at(now), 0, now);
         if (fits) {
             onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
         } else {
@@ -175,7 +227,7 @@ public final class AdmissionController {
     public synchronized boolean admitFor(AdmissionFlow flow, Duration cpu, Duration time) {
         long now = review();
         FlowAccount account = unfinished.accountOf(flow, now);
-        boolean fits = fits(account, secondsOf(cpu), 0, now);
+        boolean fits = fits(account, secondsOf(cpu), 0, 0, now);
         if (fits) {
             add(account, cpu, new Object(), time, now);
         }
@@ -255,21 +307,19 @@ public final class AdmissionController {
         return offered.at(now) < Math.max(LIGHT_LOAD, LIGHT_SHARE * cores);
     }
 
-    private boolean fits(FlowAccount own, double work, double unseenWork, long now) {
+    private boolean fits(FlowAccount own, double work, double unseenWork, double leastFlood, long now) {
         Kind kind = own.flow.kind();
         if (kind != Kind.BACKGROUND && kind != Kind.RETRY && hasFewRequests() && isLoadLight(now)) {
             return true;
         }
         double demand = own.demand;
+        boolean sendsMost = own.flow.isOfCallers() && FAR_MORE * demand >= greatestDemand;
+        boolean isBystander = own.flow.isOfCallers() && !sendsMost && doSmallerFlowsFit;
+        double ofNode =
+                NodePace.isLong(work) ? refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD : floodOfFrequentCalls(now);
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
-        double flood = Math.min(
-                1,
-                Math.max(
-                        NodePace.isLong(work)
-                                ? refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD
-                                : floodOfFrequentCalls(now),
-                        surge));
+        double flood = Math.clamp(Math.max(surge, isBystander ? 0 : Math.max(leastFlood, ofNode)), 0, 1);
         double horizon = switch (kind) {
             case RETRY -> HORIZON_BESIDE_CALLERS;
             case BACKGROUND -> hasCallers() ? HORIZON_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
@@ -281,21 +331,30 @@ public final class AdmissionController {
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
-        if (kind == Kind.HOT_OBJECT && (own.isMostlyOverdue() || own.exceedsItsShareOf(horizon * cores, now))) {
+        if (kind == Kind.HOT_OBJECT
+                && ((own.isMostlyOverdue() && !isBystander) || own.exceedsItsShareOf(horizon * cores, now))) {
             // Its holders are full, which no pace of this node shows.
             return false;
         }
         double counted = ownWork + unseenWork;
+        double all = counted;
         for (FlowAccount other : unfinished.flows()) {
-            if (other != own && (kind == Kind.BACKGROUND || standsInTheWay(other, demand))) {
-                counted += other.work(most, mostOfOverdue(other, most, false));
+            if (other != own && other.flow.kind() != Kind.BACKGROUND) {
+                double ofOther = other.work(most, mostOfOverdue(other, most, false));
+                all += ofOther;
+                counted += other.demand <= FAR_MORE * demand ? ofOther : 0;
             }
         }
         if (kind == Kind.BACKGROUND) {
-            return counted < bound || ownWork == 0;
+            return all < bound || ownWork == 0;
+        }
+        double mostOfAll = Math.min(HORIZON_OF_A_BURST * pace.at(now), MOST_OVER_THE_BOUND * bound);
+        if (kind == Kind.HOT_OBJECT && all > (isBystander ? horizon * Math.max(cores, pace.at(now)) : mostOfAll)) {
+            // A flood makes dozens of objects hot, and each that sends less would fill the bound once more.
+            return false;
         }
         double weight = Math.min(work, most);
-        if (own.flow.isOfCallers() && FAR_MORE * demand >= greatestDemand) {
+        if (sendsMost) {
             double harmlessWait = work + HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - WAIT_IN_A_FLOOD);
             bound *= Math.min(1, harmlessWait / secondsOf(waitForCore));
         }
@@ -320,10 +379,6 @@ public final class AdmissionController {
             refused.add(isRefused, 1, now);
             refusedForAWhile.add(isRefused, 1, now);
         }
-    }
-
-    private static boolean standsInTheWay(FlowAccount other, double ofDemand) {
-        return other.flow.kind() != Kind.BACKGROUND && other.demand <= FAR_MORE * ofDemand;
     }
 
     private boolean hasCallers() {
@@ -358,6 +413,8 @@ public final class AdmissionController {
         areCoresBehind = secondsOf(waitForCore) > horizonAt(flood);
         unfinished.age(horizonAt(flood), now);
         greatestDemand = unfinished.greatestDemandOfCallers();
+        doSmallerFlowsFit = unfinished.coresAskedBelow(greatestDemand / FAR_MORE)
+                < Math.max(pace.at(now), LEAST_CORES_FOR_BYSTANDERS * cores);
         double all = 0;
         double queued = 0;
         for (FlowAccount account : unfinished.flows()) {

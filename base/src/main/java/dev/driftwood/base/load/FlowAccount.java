@@ -42,7 +42,10 @@ final class FlowAccount {
     /** How many nodes like this one send it to the same three holders. */
     double gateways = 1;
 
-    /** About the cores that it asks for, refused or not, as flows are compared. */
+    /** About what it asks for, refused or not. */
+    double cores;
+
+    /** The same, as flows are compared. */
     double demand;
 
     FlowAccount(AdmissionFlow flow, long now) {
@@ -60,7 +63,7 @@ final class FlowAccount {
 
     /** A long call is asking for as long as it runs. */
     void reviewDemand(long now) {
-        double cores = Math.max(sent.at(now), inTime.work + overdue.work) * 1e9 / (double) DEMAND_MEMORY.toNanos();
+        cores = Math.max(sent.at(now), inTime.work + overdue.work) * 1e9 / (double) DEMAND_MEMORY.toNanos();
         demand = flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? cores : cores / OBJECTS_OF_A_FUNCTION;
     }
 

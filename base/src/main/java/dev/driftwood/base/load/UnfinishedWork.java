@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The requests that a node has admitted and not seen end, by flow. Times and work are in seconds. Not thread-safe. */
 final class UnfinishedWork {
@@ -49,11 +50,18 @@ final class UnfinishedWork {
     }
 
     double greatestDemandOfCallers() {
-        return accounts.values().stream()
-                .filter(account -> account.flow.isOfCallers())
-                .mapToDouble(account -> account.demand)
-                .max()
-                .orElse(0);
+        return callers().mapToDouble(account -> account.demand).max().orElse(0);
+    }
+
+    double coresAskedBelow(double demand) {
+        return callers()
+                .filter(account -> account.demand < demand)
+                .mapToDouble(account -> account.cores)
+                .sum();
+    }
+
+    private Stream<FlowAccount> callers() {
+        return accounts.values().stream().filter(account -> account.flow.isOfCallers());
     }
 
     int count() {
@@ -69,6 +77,10 @@ final class UnfinishedWork {
         requests.put(key, request);
         request.tally.add(1, request.work);
         withWork.add(request.account);
+    }
+
+    Optional<Request> find(Object key) {
+        return Optional.ofNullable(requests.get(key));
     }
 
     Optional<Request> remove(Object key) {

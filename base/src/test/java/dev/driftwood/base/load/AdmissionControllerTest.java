@@ -1,15 +1,18 @@
 package dev.driftwood.base.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionControllerTest {
     private static final Duration CPU = Duration.ofMillis(6);
@@ -130,6 +133,60 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aFloodThatMakesManyObjectsHotFillsTheBoundLittleMoreThanOnce() {
+        long admitted = admitted(FLOOD, 4000);
+        for (int round = 0; round < 60; round++) {
+            now += Duration.ofMillis(5).toNanos();
+            for (int rank = 1; rank <= 50; rank++) {
+                admitted += admitted(new AdmissionFlow("object " + rank, Kind.HOT_OBJECT), round % rank == 0 ? 3 : 0);
+            }
+        }
+
+        assertThat(admitted).isLessThan(300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100, 100", "250, 250, 250", "400, 250, 280", "1000, 110, 130"})
+    void aBurstStartsWhatFitsTheBoundAndAFloodHalfOfThat(int sent, int least, int most) {
+        var started = new AtomicInteger();
+        sendAtOnce(sent, started);
+
+        assertThat(started.get()).isBetween(least, most);
+        assertThat(controller.unfinishedOf(FLOOD)).isEqualTo(started.get());
+    }
+
+    @Test
+    void neitherASteadyLoadNorABystanderOfAFloodIsMadeToPause() {
+        for (int call = 0; call < 2000; call++) {
+            now += CPU.toNanos() / 2;
+            controller.release(call - 200, true);
+
+            assertThat(startsWithoutPause(FLOOD, call)).isTrue();
+        }
+        admitted(FLOOD, 1000);
+        assertThat(startsWithoutPause(BYSTANDER, new Object())).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FUNCTION", "HOT_OBJECT"})
+    void aBystanderIsNotRefusedThoughASurgeMakesItsCallsSlow(Kind kind) {
+        var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
+        for (int call = 0; call < 400; call++) {
+            now += Duration.ofMillis(10).toNanos();
+            for (int sent = 0; sent < 20; sent++) {
+                controller.release(List.of(call - 45, sent), true);
+                var _ = controller.admit(viral, CPU, List.of(call, sent));
+            }
+            lag = Duration.ofMillis(20);
+            controller.release(call - 45, true);
+
+            assertThat(controller.admit(new AdmissionFlow("bystander", kind), CPU, call))
+                    .as("call %d", call)
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aGatewaysShareOfAnObjectsHoldersGrowsWhileItsCallsEndQuickly() {
         var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
         controller.noteGateways(viral, 100);
@@ -172,6 +229,21 @@ class AdmissionControllerTest {
     void questionsAndRequestsForObjectsAreBoundedToo() {
         assertThat(admitted(AdmissionFlow.OBJECT_READS, 1000)).isLessThan(300);
         assertThat(admitted(AdmissionFlow.OUTCOME_QUERIES, 1000)).isLessThan(300);
+    }
+
+    private boolean startsWithoutPause(AdmissionFlow flow, Object call) {
+        return controller.admit(flow, CPU, call) && controller.confirm(call, _ -> fail("it had to pause"));
+    }
+
+    /** The calls that follow one arrive while it pauses. */
+    private void sendAtOnce(int calls, AtomicInteger started) {
+        for (var left = new AtomicInteger(calls); left.getAndDecrement() > 0; ) {
+            var call = new Object();
+            if (controller.admit(FLOOD, CPU, call)
+                    && controller.confirm(call, _ -> sendAtOnce(left.getAndSet(0), started))) {
+                started.incrementAndGet();
+            }
+        }
     }
 
     private long admitted(AdmissionFlow flow, int sent) {

@@ -138,7 +138,7 @@ final class ClusterController implements AutoCloseable {
             var later = map.at(leastEpoch, map.format());
             commit(MapUpdates.between(map, later));
         } else if (!grounds.equals(contentWith)) {
-            Optional<ClusterMap> next = MapRevision.of(map, grounds.attendance(), grounds.banned());
+            Optional<ClusterMap> next = NextMapPlanner.of(map, grounds.attendance(), grounds.banned());
             if (next.isEmpty()) {
                 contentWith = grounds;
             } else if (commit(MapUpdates.between(map, next.get()))) {

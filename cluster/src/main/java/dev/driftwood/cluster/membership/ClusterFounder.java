@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * if <em>every</em> seed has just said that it has the same list of seeds and no map. A majority of the seeds would not do,
  * since empty disks do not remember their votes. The founding is one atomic write of the first map to that seed's disk,
  * before any other node hears of it. So a request that is cut short has either founded the cluster, whose nodes then
- * join as any others do, or done nothing. Seeds whose data folders are all missing are known by their {@link FoundingMark}.
+ * join as any others do, or done nothing. Seeds whose data folders are all missing are known by their {@link ClusterFoundedMarker}.
  */
 final class ClusterFounder {
     private static final Logger log = LoggerFactory.getLogger(ClusterFounder.class);
@@ -60,7 +60,7 @@ final class ClusterFounder {
     }
 
     /** See {@link Membership#found}. */
-    Optional<List<String>> request(Deadline deadline) throws NotApplied, OutcomeUnknown, EarlierClusterException {
+    Optional<List<String>> request(Deadline deadline) throws NotApplied, OutcomeUnknown, AlreadyFoundedException {
         if (maps.current().isFounded()) {
             return Optional.empty();
         }
@@ -69,7 +69,7 @@ final class ClusterFounder {
         try {
             FoundReply reply = transport.call(first, FOUND, request, deadline);
             if (!reply.getFoundingMarks().isEmpty()) {
-                throw new EarlierClusterException(reply.getFoundingMarks());
+                throw new AlreadyFoundedException(reply.getFoundingMarks());
             }
             if (!reply.getObstacle().isEmpty()) {
                 throw new NotApplied(reply.getObstacle());

@@ -65,7 +65,7 @@ public record ClusterStatus(
             Map<NodeId, SilentWitnesses> waiting,
             Set<NodeId> behind,
             PlacementExclusions placementExclusions,
-            FileCensus files,
+            MissingFileCounts files,
             boolean isRollCallConclusive) {
         Predicate<NodeId> votes = node -> (!suspects.contains(node) || isStarved.test(node))
                 && !waiting.containsKey(node)
@@ -111,7 +111,7 @@ public record ClusterStatus(
             String health,
             SilentWitnesses wait,
             List<String> drainObstacles,
-            FileCensus files) {
+            MissingFileCounts files) {
         NodeId id = member.id();
         List<GroupPlacement> shards = map.groupsOn(id).stream()
                 .filter(group -> group.id() instanceof ShardId)
@@ -131,7 +131,7 @@ public record ClusterStatus(
                 files.lost().getOrDefault(id, 0));
     }
 
-    private static String stateOf(ClusterMap map, Member member, String health, FileCensus files) {
+    private static String stateOf(ClusterMap map, Member member, String health, MissingFileCounts files) {
         if (member.lost()) {
             return "lost";
         }

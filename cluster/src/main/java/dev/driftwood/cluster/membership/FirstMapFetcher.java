@@ -38,7 +38,7 @@ final class FirstMapFetcher {
 
     private final Member self;
     private final List<Address> seeds;
-    private final FoundingMark mark;
+    private final ClusterFoundedMarker mark;
     private final Transport transport;
     private final MapCache maps;
     private final MapGossip gossip;
@@ -47,7 +47,12 @@ final class FirstMapFetcher {
     private final Set<Address> waiting = ConcurrentHashMap.newKeySet();
 
     FirstMapFetcher(
-            Member self, List<Address> seeds, FoundingMark mark, Transport transport, MapCache maps, MapGossip gossip) {
+            Member self,
+            List<Address> seeds,
+            ClusterFoundedMarker mark,
+            Transport transport,
+            MapCache maps,
+            MapGossip gossip) {
         this.self = self;
         this.mark = mark;
         this.seeds = seeds.stream()

@@ -88,7 +88,7 @@ public final class FormatUpgrade implements AutoCloseable {
                 .map(Member::id)
                 .collect(toCollection(ArrayList::new));
         Map<NodeId, Integer> newest = sealAll(members, 0, deadline);
-        for (Member drained : FileCensus.emptiedIn(map)) {
+        for (Member drained : MissingFileCounts.emptiedIn(map)) {
             if (!newest.containsKey(drained.id())) {
                 members.remove(drained.id());
             }

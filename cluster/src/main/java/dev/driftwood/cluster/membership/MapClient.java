@@ -1,13 +1,13 @@
 package dev.driftwood.cluster.membership;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapQuery;
 import dev.driftwood.cluster.membership.wire.MapResult;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.ClusterMap;
@@ -21,13 +21,11 @@ record MapClient(Groups groups, MapCache maps) {
     static final Duration PATIENCE = Duration.ofSeconds(3);
 
     Refusal propose(MapCommand.Builder command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        try {
-            return MapResult.parseFrom(groups.propose(
-                            GroupId.MAP, MapMachine.ID, command.build().toByteString(), deadline))
-                    .getRefusal();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the map's group gave a malformed result", e);
-        }
+        return Messages.parse(
+                        MapResult.parser(),
+                        groups.propose(
+                                GroupId.MAP, MapMachine.ID, command.build().toByteString(), deadline))
+                .getRefusal();
     }
 
     /** A map with every change that was committed before this call. The cache gets it too. */

@@ -13,6 +13,7 @@ import dev.driftwood.cluster.membership.wire.Report;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
@@ -109,11 +110,7 @@ public final class MapMachine implements ReplicatedMachine {
     }
 
     static ClusterMap decode(ByteString whole) {
-        try {
-            return MapUpdates.decode(MapUpdate.parseFrom(whole));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the committed map cannot be read", e);
-        }
+        return MapUpdates.decode(Messages.parse(MapUpdate.parser(), whole));
     }
 
     private static ClusterMap change(ClusterMap map, MapCommand command, boolean isFromV37) throws Refused {

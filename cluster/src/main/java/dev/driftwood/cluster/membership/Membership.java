@@ -59,7 +59,7 @@ public final class Membership implements AutoCloseable {
      * @param shards how many shards a new cluster gets, if the operator said
      * @param lostAfter how long a member may be silent before its replicas are made again elsewhere
      * @param capacityBytes asked once, when the node starts
-     * @param foundingMark a file outside the data folder: see {@link FoundingMark}
+     * @param foundingMark a file outside the data folder: see {@link ClusterFoundedMarker}
      */
     public record Settings(
             Role role,
@@ -102,7 +102,7 @@ public final class Membership implements AutoCloseable {
         this.discovery = new FirstMapFetcher(
                 self,
                 settings.seeds(),
-                new FoundingMark(settings.foundingMark(), settings.seeds()),
+                new ClusterFoundedMarker(settings.foundingMark(), settings.seeds()),
                 transport,
                 maps,
                 gossip);
@@ -139,7 +139,7 @@ public final class Membership implements AutoCloseable {
      * @return the names of its first storage nodes, or nothing if there is a cluster already
      * @throws NotApplied if a seed does not answer, or too few nodes have come
      */
-    public Optional<List<String>> found(Deadline deadline) throws NotApplied, OutcomeUnknown, EarlierClusterException {
+    public Optional<List<String>> found(Deadline deadline) throws NotApplied, OutcomeUnknown, AlreadyFoundedException {
         return founder.request(deadline);
     }
 
@@ -181,7 +181,7 @@ public final class Membership implements AutoCloseable {
         Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
         var placementExclusions =
                 new PlacementExclusions(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
-        List<Member> emptied = FileCensus.emptiedIn(map).stream()
+        List<Member> emptied = MissingFileCounts.emptiedIn(map).stream()
                 .filter(member -> !suspects.contains(member.id()))
                 .toList();
         return ClusterStatus.of(
@@ -191,7 +191,7 @@ public final class Membership implements AutoCloseable {
                 waiting,
                 nodes(found.getBehindList()),
                 placementExclusions,
-                FileCensus.of(map, FanOut.ask(emptied, gossip::call), found),
+                MissingFileCounts.of(map, FanOut.ask(emptied, gossip::call), found),
                 found.getConclusive());
     }
 

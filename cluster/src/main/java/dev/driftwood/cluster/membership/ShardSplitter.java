@@ -32,7 +32,7 @@ final class ShardSplitter implements AutoCloseable {
     private final Predicate<NodeId> isSilent;
     private final PeriodicTask task = new PeriodicTask("shard-split", INTERVAL, this::splitOne);
     private volatile ToLongFunction<Replica> bytesOf = _ -> 0;
-    private Map<HashRange, ShardStrain> strains = Map.of();
+    private Map<HashRange, ShardOverloadMonitor> strains = Map.of();
 
     ShardSplitter(MapClient mapLog, SplitPolicy.Limits limits, Predicate<NodeId> isSilent) {
         this.mapLog = mapLog;
@@ -55,13 +55,13 @@ final class ShardSplitter implements AutoCloseable {
 
     private void splitOne() throws GroupFailure {
         ClusterMap map = mapLog.maps().current();
-        var watched = new HashMap<HashRange, ShardStrain>();
+        var watched = new HashMap<HashRange, ShardOverloadMonitor>();
         var due = new ArrayList<ShardId>();
         for (Replica replica : mapLog.groups().replicas()) {
             if (replica.isLeader() && replica.group() instanceof ShardId shard) {
                 map.rangeOf(shard).ifPresent(range -> {
-                    ShardStrain strain = Objects.requireNonNullElseGet(
-                            strains.get(range), () -> new ShardStrain(limits, range, MonotonicClock.SYSTEM));
+                    ShardOverloadMonitor strain = Objects.requireNonNullElseGet(
+                            strains.get(range), () -> new ShardOverloadMonitor(limits, range, MonotonicClock.SYSTEM));
                     watched.put(range, strain);
                     boolean isStrained = strain.look(bytesOf.applyAsLong(replica), replica.commands());
                     if (SplitPolicy.shouldSplit(map, shard, isSilent)

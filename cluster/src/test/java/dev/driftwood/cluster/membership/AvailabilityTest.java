@@ -46,6 +46,6 @@ class AvailabilityTest {
 
     private ClusterStatus statusOf(Set<NodeId> suspects, Set<NodeId> behind) {
         var none = new PlacementExclusions(Set.of(), Set.of());
-        return ClusterStatus.of(map, suspects, _ -> false, Map.of(), behind, none, FileCensus.ALL_WHOLE, true);
+        return ClusterStatus.of(map, suspects, _ -> false, Map.of(), behind, none, MissingFileCounts.ALL_WHOLE, true);
     }
 }

@@ -108,7 +108,7 @@ class FirstMapFetcherTest {
 
         for (int host = 1; host <= 3; host++) {
             assertThatThrownBy(() -> init(empty.getLast()))
-                    .isInstanceOf(EarlierClusterException.class)
+                    .isInstanceOf(AlreadyFoundedException.class)
                     .hasMessageContaining(markOf(host).toString());
             Files.delete(markOf(host));
         }
@@ -270,7 +270,7 @@ class FirstMapFetcherTest {
         var transport = new Transport(self.id(), network, maps, new SimpleMeterRegistry());
         var gossip = new MapGossip(transport, maps, seeds, () -> false, () -> ReplicaHealthReport.WELL);
         var discovery = new FirstMapFetcher(
-                self, seeds, new FoundingMark(settings.foundingMark(), seeds), transport, maps, gossip);
+                self, seeds, new ClusterFoundedMarker(settings.foundingMark(), seeds), transport, maps, gossip);
         var founder = new ClusterFounder(settings, discovery, transport, maps);
         var node = new Node(disk, maps, transport, gossip, discovery, founder);
         discovery.serve();

@@ -82,7 +82,14 @@ class PoorReceiversTest {
 
     private ClusterStatus statusOf(ClusterMap map, Set<NodeId> behind) {
         return ClusterStatus.of(
-                map, Set.of(), _ -> false, Map.of(), behind, cluster.placementExclusions, FileCensus.ALL_WHOLE, true);
+                map,
+                Set.of(),
+                _ -> false,
+                Map.of(),
+                behind,
+                cluster.placementExclusions,
+                MissingFileCounts.ALL_WHOLE,
+                true);
     }
 
     private void pass(StalledMoveDetector stalls, ClusterMap map, Set<NodeId> receiving, Duration time) {

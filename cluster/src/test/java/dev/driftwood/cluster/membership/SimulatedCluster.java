@@ -186,7 +186,7 @@ final class SimulatedCluster {
 
     ClusterStatus status() {
         return ClusterStatus.of(
-                map, Set.of(), _ -> false, Map.of(), Set.of(), placementExclusions, FileCensus.ALL_WHOLE, true);
+                map, Set.of(), _ -> false, Map.of(), Set.of(), placementExclusions, MissingFileCounts.ALL_WHOLE, true);
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
@@ -215,7 +215,7 @@ final class SimulatedCluster {
     private boolean revise(Set<NodeId> returned) {
         var attendance = new Attendance(
                 silent, overdue, returned, withStarved(silent), withStarved(overdue), placementExclusions);
-        Optional<ClusterMap> next = MapRevision.of(map, attendance, banned);
+        Optional<ClusterMap> next = NextMapPlanner.of(map, attendance, banned);
         next.ifPresent(revised -> apply(MapCommand.newBuilder().setRevise(MapUpdates.between(map, revised))));
         return next.isPresent();
     }

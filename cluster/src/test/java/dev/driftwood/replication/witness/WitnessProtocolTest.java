@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -570,6 +571,35 @@ class WitnessProtocolTest {
         assertThat(toldOfTheLastRound()).hasSize(6);
     }
 
+    @Test
+    void aSlowWitnessIsSeldomGivenASyncUntilARoundNeedsIt() {
+        node.map = Members.founded(4, 4);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE.plus(BETWEEN_ROUNDS));
+        NodeId slow = protocol.confirmedWitnesses().getFirst();
+        node.slowToAnswer = Set.of(slow);
+        node.runFor(A_WHILE.multipliedBy(2));
+
+        var roundsTold = new HashSet<Long>();
+        for (int second = 0; second < 60; second++) {
+            node.runFor(Duration.ofSeconds(1));
+            roundsTold.add(node.lastTold.get(slow));
+        }
+        assertThat(roundsTold).hasSizeBetween(5, 7);
+        assertThat(protocol.confirmedWitnesses()).contains(slow);
+
+        while (roundsTold.contains(node.lastTold.get(slow))) {
+            node.runFor(Duration.ofSeconds(1));
+        }
+        node.runFor(Duration.ofSeconds(2));
+        node.slowToAnswer = Set.of();
+        NodeId silent = protocol.confirmedWitnesses().getLast();
+        node.isReachable = Predicate.not(silent::equals);
+        long round = protocol.promise(acknowledged(7));
+        node.runFor(Duration.ofMillis(110));
+        assertThat(protocol.isConfirmed(round)).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"20,false", "40,true"})
     void aMachineThatRebootsDoesWithoutARackOnlyIfThatHasBeenDownForLong(int seconds, boolean starts) {
@@ -870,6 +900,7 @@ class WitnessProtocolTest {
         final Map<NodeId, Long> lastTold = new HashMap<>();
         Duration syncTime = SYNC;
         Duration timeToAnswer = Duration.ofMillis(1);
+        Set<NodeId> slowToAnswer = Set.of();
         int relayed;
         long generationShown;
         int roundsSinceTheSnapshot;
@@ -990,10 +1021,9 @@ class WitnessProtocolTest {
         }
 
         private <R> void answer(Address from, Duration timeout, R reply, Consumer<Optional<R>> onReply) {
-            boolean arrives = isReachable.test(memberAt(from)) && timeToAnswer.compareTo(timeout) < 0;
-            schedule(
-                    arrives ? timeToAnswer : timeout,
-                    () -> onReply.accept(arrives ? Optional.of(reply) : Optional.empty()));
+            Duration time = slowToAnswer.contains(memberAt(from)) ? BETWEEN_ROUNDS : timeToAnswer;
+            boolean arrives = isReachable.test(memberAt(from)) && time.compareTo(timeout) < 0;
+            schedule(arrives ? time : timeout, () -> onReply.accept(arrives ? Optional.of(reply) : Optional.empty()));
         }
 
         private NodeId memberAt(Address address) {

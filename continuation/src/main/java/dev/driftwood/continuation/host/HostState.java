@@ -32,7 +32,7 @@ public final class HostState {
     final Inodes inodes;
     final Descriptors descriptors;
     final WriteBehind writeBehind;
-    final NameLookUps lookUps;
+    final ObjectNameLookUps lookUps;
     final PathResolver namespace;
     final ProcessInputs process;
     final ReadAhead readAhead;
@@ -71,7 +71,7 @@ public final class HostState {
         this.inodes = new Inodes(this, owned.getInodesList());
         this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
         this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
-        this.lookUps = new NameLookUps(this, owned.getLookUpsList());
+        this.lookUps = new ObjectNameLookUps(this, owned.getLookUpsList());
         this.namespace = new PathResolver(this, owned.getNamespace());
         this.process = new ProcessInputs(arguments, looks, owned.getStdinPosition());
         this.readAhead = new ReadAhead(effects, reservation, slot, owned.getWindowsList());

@@ -24,8 +24,8 @@ public final class Imports {
         yielding(SDK + "write", "iiiiIi:i", SdkCalls::write);
         yielding(SDK + "write_typed", "iiiiIiii:i", SdkCalls::writeTyped);
         yielding(SDK + "write_described", "iiiiIiii:i", SdkCalls::writeDescribed);
-        yielding(SDK + "fetch", "iiiiiii:i", OutsideCalls::fetch);
-        yielding(SDK + "setting", "iiii:i", OutsideCalls::setting);
+        yielding(SDK + "fetch", "iiiiiii:i", FetchHostCalls::fetch);
+        yielding(SDK + "setting", "iiii:i", FetchHostCalls::setting);
         yielding(SDK + "append", "iiiii:i", SdkCalls::append);
         yielding(SDK + "delete", "iiI:i", SdkCalls::delete);
         yielding(SDK + "fork", "ii:i", ForkCalls::fork);
@@ -57,10 +57,10 @@ public final class Imports {
         yielding(WASI + "fd_allocate", "iII:i", DescriptorCalls::allocate);
         direct(WASI + "fd_advise", "iIIi:i", DescriptorCalls::advise);
 
-        yielding(WASI + "fd_filestat_get", "ii:i", StatusCalls::ofDescriptor);
-        yielding(WASI + "path_filestat_get", "iiiii:i", StatusCalls::ofPath);
-        direct(WASI + "fd_filestat_set_times", "iIIi:i", StatusCalls::setTimesOfDescriptor);
-        yielding(WASI + "path_filestat_set_times", "iiiiIIi:i", StatusCalls::setTimesOfPath);
+        yielding(WASI + "fd_filestat_get", "ii:i", FileStatCalls::ofDescriptor);
+        yielding(WASI + "path_filestat_get", "iiiii:i", FileStatCalls::ofPath);
+        direct(WASI + "fd_filestat_set_times", "iIIi:i", FileStatCalls::setTimesOfDescriptor);
+        yielding(WASI + "path_filestat_set_times", "iiiiIIi:i", FileStatCalls::setTimesOfPath);
 
         yielding(WASI + "path_open", "iiiiiIIii:i", PathCalls::open);
         yielding(WASI + "path_rename", "iiiiii:i", PathCalls::rename);
@@ -102,12 +102,6 @@ public final class Imports {
 
     public static List<String> names() {
         return List.copyOf(ALL.keySet());
-    }
-
-    public static List<String> thatMayYield() {
-        return names().stream()
-                .filter(name -> find(name).orElseThrow().mayYield())
-                .toList();
     }
 
     private static void yielding(String name, String signature, Body body) {

@@ -5,22 +5,10 @@ import dev.driftwood.continuation.Effect;
 
 /** Where a stretch of the bytes of one read is to be found. */
 public sealed interface ReadSegment {
-    int length();
-
     /** In a committed version. */
-    record Stored(Effect.Read read) implements ReadSegment {
-        @Override
-        public int length() {
-            return read.length();
-        }
-    }
+    record Stored(Effect.Read read) implements ReadSegment {}
 
-    record Held(ByteString bytes) implements ReadSegment {
-        @Override
-        public int length() {
-            return bytes.size();
-        }
-    }
+    record Held(ByteString bytes) implements ReadSegment {}
 
     /** In an upload of {@code size} bytes. */
     record Uploaded(ByteString ticket, long size, long offset, int length) implements ReadSegment {}

@@ -29,14 +29,14 @@ public final class ReadSet {
 
     private final Map<String, Long> bucketIds = new HashMap<>();
     private final Map<String, Sighting> sightings = new LinkedHashMap<>();
-    private final Set<ShownPage> pages = new LinkedHashSet<>();
+    private final Set<ListingReadRecord> pages = new LinkedHashSet<>();
     private boolean hasListed;
     private long heapBytes;
 
     public Reads pack() {
         return Reads.newBuilder()
                 .addAllSightings(sightings.values())
-                .addAllListed(pages.stream().map(ShownPage::page).toList())
+                .addAllListed(pages.stream().map(ListingReadRecord::page).toList())
                 .setHasListed(hasListed)
                 .putAllBucketIds(bucketIds)
                 .build();
@@ -44,8 +44,8 @@ public final class ReadSet {
 
     /** Takes what another run has found as found by this one. */
     public void join(Reads more) {
-        more.getSightingsList().forEach(seen -> add(seen, Sightings::joined));
-        more.getListedList().forEach(page -> add(new ShownPage(page)));
+        more.getSightingsList().forEach(seen -> add(seen, KeyReadMerge::joined));
+        more.getListedList().forEach(page -> add(new ListingReadRecord(page)));
         hasListed |= more.getHasListed();
         more.getBucketIdsMap().forEach(this::noteBucket);
     }
@@ -94,7 +94,7 @@ public final class ReadSet {
 
     /** Whether all its pages were true at one moment during this call. */
     public boolean doPagesHoldTogether(RepeatedListings committed) {
-        return new PagesAtOneMoment(pages, committed).hold();
+        return new ListingSnapshotCheck(pages, committed).hold();
     }
 
     public static StoredKey latestOf(Sighting sighting) {
@@ -115,7 +115,7 @@ public final class ReadSet {
 
     StoredKey lookUp(String key, CommittedObjects committed) {
         StoredKey found = committed.lookUp(key);
-        add(Sighting.newBuilder().setKey(key).setFirst(found).build(), Sightings::followedBy);
+        add(Sighting.newBuilder().setKey(key).setFirst(found).build(), KeyReadMerge::followedBy);
         return found;
     }
 
@@ -124,7 +124,7 @@ public final class ReadSet {
         hasListed = true;
         EffectAnswer answer = committed.list(list);
         if (!list.asksOnlyForItsBucket() && answer instanceof EffectAnswer.Listing listing) {
-            add(ShownPage.of(list, isProbe, deleted, listing));
+            add(ListingReadRecord.of(list, isProbe, deleted, listing));
         }
         return answer;
     }
@@ -134,7 +134,7 @@ public final class ReadSet {
      * from a look-up, with which every page has to agree.
      */
     void includeListingsOf(String key, CommittedObjects committed) {
-        List<ShownPage> covering =
+        List<ListingReadRecord> covering =
                 pages.stream().filter(page -> page.covers(key)).toList();
         if (covering.isEmpty() || !committed.isVisible(key)) {
             return;
@@ -154,7 +154,9 @@ public final class ReadSet {
     /** What a listing has shown, for whoever uses the result of the run that made it. */
     public static ByteString pageOf(Effect.List list, EffectAnswer answer) {
         return answer instanceof EffectAnswer.Listing listing
-                ? ShownPage.of(list, list.isProbe(), List.of(), listing).page().toByteString()
+                ? ListingReadRecord.of(list, list.isProbe(), List.of(), listing)
+                        .page()
+                        .toByteString()
                 : ByteString.EMPTY;
     }
 
@@ -164,14 +166,14 @@ public final class ReadSet {
      * @param shown from {@link #pageOf}. If it is empty, no check of a key within the listing will pass either
      */
     public void noteOutdatedPage(Effect.List list, ByteString shown) {
-        add(shown.isEmpty() ? ShownPage.unknown(list) : ShownPage.outdated(shown));
+        add(shown.isEmpty() ? ListingReadRecord.unknown(list) : ListingReadRecord.outdated(shown));
     }
 
     long heapBytes() {
         return heapBytes;
     }
 
-    private void add(ShownPage page) {
+    private void add(ListingReadRecord page) {
         heapBytes += pages.add(page) ? page.heapBytes() : 0;
     }
 

@@ -4,7 +4,7 @@ import static dev.driftwood.wasm.binary.ValueType.I32;
 import static dev.driftwood.wasm.binary.ValueType.I64;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.prepare.CellArrays.Array;
+import dev.driftwood.continuation.prepare.GlobalArrayAccessors.Array;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.binary.BinaryModule;
 import dev.driftwood.wasm.binary.ConstantExpression;
@@ -40,7 +40,7 @@ final class StateInGlobals {
 
     private final InitialState initial;
     private final FunctionReferences references;
-    private final CellArrays arrays;
+    private final GlobalArrayAccessors arrays;
     private final List<ByteString> globals = new ArrayList<>();
     private final List<Cells> tables = new ArrayList<>();
     private final List<ByteString> data = new ArrayList<>();
@@ -52,7 +52,8 @@ final class StateInGlobals {
     private final Map<Integer, Cells> dataSegments = new HashMap<>();
 
     /** @param module its data segments must all be passive, as {@link ModuleParts} leaves them */
-    StateInGlobals(BinaryModule module, InitialState initial, FunctionReferences references, CellArrays arrays) {
+    StateInGlobals(
+            BinaryModule module, InitialState initial, FunctionReferences references, GlobalArrayAccessors arrays) {
         this.initial = initial;
         this.references = references;
         this.arrays = arrays;

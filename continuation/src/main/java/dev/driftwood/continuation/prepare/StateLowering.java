@@ -45,7 +45,8 @@ final class StateLowering {
         module = ModuleDeclarations.of(binary);
         additions = new ModuleAdditions(module);
         references = new FunctionReferences(module);
-        state = new StateInGlobals(binary, initial, references, new CellArrays(additions, module.hasMemory()));
+        state = new StateInGlobals(
+                binary, initial, references, new GlobalArrayAccessors(additions, module.hasMemory()));
     }
 
     /** The module must be valid. Its functions and globals keep their indices. */

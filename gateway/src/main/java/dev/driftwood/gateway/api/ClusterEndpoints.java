@@ -1,8 +1,8 @@
 package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.cluster.membership.AlreadyFoundedException;
 import dev.driftwood.cluster.membership.DrainResult;
-import dev.driftwood.cluster.membership.EarlierClusterException;
 import dev.driftwood.cluster.membership.FormatUpgrade;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.Endpoint.Audience;
@@ -58,7 +58,7 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                             () -> ErrorCode.CLUSTER_EXISTS.because(
                                     "These seeds have a cluster already, which the other nodes join by themselves. Nothing was changed."));
             return Json.response(200, Map.of("storage", storage));
-        } catch (EarlierClusterException e) {
+        } catch (AlreadyFoundedException e) {
             throw ErrorCode.CLUSTER_EXISTS.because(String.valueOf(e.getMessage()));
         } catch (NotApplied e) {
             throw ErrorCode.SERVICE_UNAVAILABLE.because("No cluster was founded: " + e.getMessage());

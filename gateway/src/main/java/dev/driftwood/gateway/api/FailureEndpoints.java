@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists failed invocations, and lists, retries and discards failing notices. A key sees only its own, and the owner sees all. */
 public record FailureEndpoints(
-        FailureSearch failed, Invocations invocations, NoticeService notices, Credentials owner, ShardSurveys surveys) {
+        FailureSearch failed,
+        Invocations invocations,
+        NoticeService notices,
+        Credentials owner,
+        ShardSurveyLimiter surveys) {
     private static final int RECORDS_AT_ONCE = 8;
 
     record FailedInvocations(
@@ -81,7 +85,7 @@ public record FailureEndpoints(
         if (!call.request().target().parameter("state").equals(Optional.of("failed"))) {
             throw ErrorCode.INVALID_ARGUMENT.because("Only failed invocations can be listed. Add state=failed.");
         }
-        FailureSearch.Page page = failed.find(queryOf(call), ShardSurveys.patienceOf(call));
+        FailureSearch.Page page = failed.find(queryOf(call), ShardSurveyLimiter.patienceOf(call));
         List<InvocationBody> records = new ArrayList<>();
         Optional<SendPosition> next = page.next();
         long bytes = 0;
@@ -118,7 +122,7 @@ public record FailureEndpoints(
     }
 
     private Response listNotices(Endpoint.Call call) throws RequestFailure {
-        FailureSearch.Page page = notices.failing().find(queryOf(call), ShardSurveys.patienceOf(call));
+        FailureSearch.Page page = notices.failing().find(queryOf(call), ShardSurveyLimiter.patienceOf(call));
         List<FailingNotice> found = noticesIn(page).stream()
                 .map(notice -> new FailingNotice(
                         idFor(call, notice.getInvocation()),
@@ -136,7 +140,7 @@ public record FailureEndpoints(
     }
 
     private Response change(Endpoint.Call call, ToIntFunction<List<Notice>> change) throws RequestFailure {
-        FailureSearch.Page page = notices.failing().find(queryOf(call), ShardSurveys.patienceOf(call));
+        FailureSearch.Page page = notices.failing().find(queryOf(call), ShardSurveyLimiter.patienceOf(call));
         int changed = change.applyAsInt(noticesIn(page));
         return Json.response(
                 200,

@@ -15,12 +15,12 @@ import dev.driftwood.invocation.function.Deployer;
 import dev.driftwood.invocation.function.Deployment;
 import dev.driftwood.invocation.function.DeploymentStage;
 import dev.driftwood.invocation.function.EngineChoice;
+import dev.driftwood.invocation.function.EngineStatus;
 import dev.driftwood.invocation.function.FunctionSettings;
 import dev.driftwood.invocation.function.FunctionVersion;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.function.GrantsExceededException;
-import dev.driftwood.invocation.function.NodeEngine;
 import dev.driftwood.invocation.wire.Environment;
 import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
@@ -84,7 +84,7 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
 
     record EngineDescription(
             String name, String engine, @Nullable String cannotCompile, int fallbackModules) {
-        static EngineDescription of(NodeEngine node) {
+        static EngineDescription of(EngineStatus node) {
             return new EngineDescription(
                     node.name(),
                     node.engine().name().toLowerCase(Locale.ROOT),

@@ -56,7 +56,7 @@ public final class InvocationEndpoints {
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
 
     /** A full node's refusal before and after its id, which is all that differs among thousands a second. */
-    private static final String[] FULL_AROUND_ID = withoutRecord("ID", full())
+    private static final String[] FULL_AROUND_ID = withoutRecord("ID", ErrorCode.OVERLOADED.because(Invocations.FULL))
             .bodyInMemory()
             .orElseThrow()
             .toStringUtf8()
@@ -118,10 +118,6 @@ public final class InvocationEndpoints {
         }
     }
 
-    private static RequestFailure full() {
-        return ErrorCode.OVERLOADED.because(Invocations.FULL);
-    }
-
     /** It keeps nothing of the request, which no budget covers any more. */
     private QuickRefusal whileFull(Endpoint.Call call) {
         String function = call.variable();
@@ -137,8 +133,7 @@ public final class InvocationEndpoints {
             String quotedId = id.map(key ->
                             '"' + new String(JsonStringEncoder.getInstance().quoteAsString(key)) + '"')
                     .orElse("null");
-            return Optional.of(full().toResponse(
-                            Json.CONTENT_TYPE, (FULL_AROUND_ID[0] + quotedId + FULL_AROUND_ID[1]).getBytes(UTF_8)));
+            return Optional.of((FULL_AROUND_ID[0] + quotedId + FULL_AROUND_ID[1]).getBytes(UTF_8));
         };
     }
 
@@ -161,7 +156,7 @@ public final class InvocationEndpoints {
     static InvocationRecord send(CallForwarder forwarder, InvocationRequest request, Duration wait)
             throws RequestFailure {
         return switch (tryInvoke(forwarder, request, wait)) {
-            case InvocationReply.Accepted(InvocationRecord record) -> record;
+            case InvocationReply.Accepted accepted -> accepted.record();
             case InvocationReply.Refused(InvocationReply.Reason reason, String message) ->
                 throw codeFor(reason).because(message);
             case InvocationReply.Unknown(String message) ->

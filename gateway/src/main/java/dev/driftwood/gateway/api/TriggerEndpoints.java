@@ -38,7 +38,7 @@ public final class TriggerEndpoints {
     private final Functions functions;
     private final ObjectStore store;
     private final AllowedHosts receivers;
-    private final ShardSurveys surveys;
+    private final ShardSurveyLimiter surveys;
     private final InstantSource clock;
 
     public TriggerEndpoints(
@@ -47,7 +47,7 @@ public final class TriggerEndpoints {
             Functions functions,
             ObjectStore store,
             AllowedHosts receivers,
-            ShardSurveys surveys,
+            ShardSurveyLimiter surveys,
             InstantSource clock) {
         this.kind = kind;
         this.triggers = triggers;
@@ -202,7 +202,7 @@ public final class TriggerEndpoints {
 
     private List<TriggerReplies.Description> describe(List<Trigger> chosen, Endpoint.Call call) throws RequestFailure {
         Optional<Totals> totals = Optional.of(
-                triggers.backlogs().waiting(ShardSurveys.patienceOf(call)).totals());
+                triggers.backlogs().waiting(ShardSurveyLimiter.patienceOf(call)).totals());
         return chosen.stream()
                 .map(trigger -> TriggerReplies.describe(trigger, triggers.obstacleOf(trigger), totals, clock))
                 .toList();

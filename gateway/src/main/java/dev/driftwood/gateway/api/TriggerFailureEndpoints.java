@@ -18,7 +18,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Lists, retries and discards the failures of a trigger or a job. */
-record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, ShardSurveys surveys) {
+record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, ShardSurveyLimiter surveys) {
     Stream<Endpoint> endpoints() {
         String path = access.path() + "/{name}/failures";
         String failures = access.kind().noun() + "_failures";
@@ -40,7 +40,7 @@ record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, S
         int limit = Pages.limit(call);
         Optional<FailurePosition> from = Pages.from(call, FailurePosition.parser());
         Partial<FailurePage<Event>> page =
-                backlogs.waiting(ShardSurveys.patienceOf(call)).failures(access.controlled(call), limit, from);
+                backlogs.waiting(ShardSurveyLimiter.patienceOf(call)).failures(access.controlled(call), limit, from);
         List<Failure> failures = page.value().events().stream()
                 .map(event -> Failure.of(event, call.caller().invocationPrefix()))
                 .toList();

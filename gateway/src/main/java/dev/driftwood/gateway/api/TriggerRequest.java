@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.api;
 
-import static dev.driftwood.gateway.api.TypingMistakes.AS_WRITTEN;
+import static dev.driftwood.gateway.api.LikelyTypoCheck.AS_WRITTEN;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -48,7 +48,7 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
             throw invalid("'on' needs \"write\", \"delete\" or both.");
         }
         if (!root.path(AS_WRITTEN).booleanValue()) {
-            TypingMistakes.refuseInPrefix("prefix", text(root, "prefix"));
+            LikelyTypoCheck.refuseInPrefix("prefix", text(root, "prefix"));
         }
         EventFilter filter = EventFilter.newBuilder()
                 .setPrefix(checkPrefix(text(root, "prefix")))
@@ -71,10 +71,10 @@ record TriggerRequest(EventFilter filter, JsonNode fields) {
     private TriggerRequest withoutMistakes() throws RequestFailure {
         if (!fields.path(AS_WRITTEN).booleanValue()) {
             for (JsonNode suffix : fields.path("suffixes")) {
-                TypingMistakes.refuseInSuffix(suffix.textValue());
+                LikelyTypoCheck.refuseInSuffix(suffix.textValue());
             }
-            TypingMistakes.refuseInArguments(fields.path("arguments"), bucket());
-            TypingMistakes.refusePlaceholders("notify", fields.path("notify"));
+            LikelyTypoCheck.refuseInArguments(fields.path("arguments"), bucket());
+            LikelyTypoCheck.refusePlaceholders("notify", fields.path("notify"));
         }
         return this;
     }

@@ -37,7 +37,7 @@ public record WorkflowEndpoints(
         InvocationIdGenerator newIds,
         CallForwarder forwarder,
         AllowedHosts receivers,
-        ShardSurveys surveys) {
+        ShardSurveyLimiter surveys) {
     private static final Pattern PREFERS_FOREGROUND = Pattern.compile("(?i)(^|,) *foreground *($|[,;])");
     private static final Duration WAIT_FOR_CANCEL = Duration.ofSeconds(5);
     private static final Duration ASK_INTERVAL = Duration.ofMillis(100);
@@ -159,7 +159,8 @@ public record WorkflowEndpoints(
                 && Stream.of(Workflows.State.values()).map(WorkflowBody::nameOf).noneMatch(state.get()::equals)) {
             throw ErrorCode.INVALID_ARGUMENT.because("'state' is running, succeeded, failed or cancelled.");
         }
-        FailureSearch.Page page = service.index().find(FailureEndpoints.queryOf(call), ShardSurveys.patienceOf(call));
+        FailureSearch.Page page =
+                service.index().find(FailureEndpoints.queryOf(call), ShardSurveyLimiter.patienceOf(call));
         List<WorkflowBody> records = new ArrayList<>();
         long bytes = 0;
         for (List<IndexedFailure> batch : page.failures().stream()

@@ -1,14 +1,12 @@
 package dev.driftwood.gateway.console;
 
+import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 
 /**
@@ -33,26 +31,18 @@ final class NodeSurvey {
      */
     static <A> List<String> ask(List<NodeId> nodes, Question<A> question, BiConsumer<NodeId, A> onAnswer) {
         Deadline deadline = Deadline.after(PATIENCE);
-        var places = new Semaphore(ASKED_AT_ONCE);
         var silent = new ArrayList<NodeId>(nodes);
-        try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (NodeId node : nodes) {
-                places.acquireUninterruptibly();
-                askers.execute(() -> {
-                    try {
-                        A answer = question.ask(node, deadline.atMost(PATIENCE_WITH_A_NODE));
-                        synchronized (silent) {
-                            onAnswer.accept(node, answer);
-                            silent.remove(node);
-                        }
-                    } catch (CallFailed _) {
-                        // It stays among the silent.
-                    } finally {
-                        places.release();
-                    }
-                });
+        Concurrently.forEach(nodes, ASKED_AT_ONCE, node -> {
+            try {
+                A answer = question.ask(node, deadline.atMost(PATIENCE_WITH_A_NODE));
+                synchronized (silent) {
+                    onAnswer.accept(node, answer);
+                    silent.remove(node);
+                }
+            } catch (CallFailed _) {
+                // It stays among the silent.
             }
-        }
+        });
         return silent.stream().map(NodeId::name).sorted().toList();
     }
 }

@@ -21,6 +21,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.GatheringByteChannel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -96,26 +97,32 @@ final class BlockingSocketWriter {
      * has room, so the event loop need not be woken. It does not wait for a small remainder.
      */
     void sendWhole(HttpResponse head, ByteBuffer body) throws IOException {
-        ChannelHandlerContext encoding = channel.pipeline().context(WholeResponseEncoder.class);
-        if (encoding == null) {
-            throw new IOException("the client is gone");
-        }
-        drain();
         ByteBuf encoded = Unpooled.buffer(USUAL_HEAD_BYTES);
-        ((WholeResponseEncoder) encoding.handler()).encodeHead(head, encoded);
-        ByteBuffer[] parts = {encoded.nioBuffer(), body.duplicate()};
+        ((WholeResponseEncoder) encoding().handler()).encodeHead(head, encoded);
+        sendWhole(encoded.nioBuffer(), body);
+    }
+
+    /** Likewise, with a head that is encoded already. */
+    void sendWhole(ByteBuffer head, ByteBuffer body) throws IOException {
+        drain();
+        ByteBuffer[] parts = {head, body.duplicate()};
         if (bareSocket != null) {
             client.noteMoved(bareSocket.write(parts));
         }
         int left = parts[0].remaining() + parts[1].remaining();
         if (left > MAX_POSTED_BYTES) {
             uncreditedBytes += left;
-            sent = encoding.writeAndFlush(Unpooled.wrappedBuffer(parts));
+            sent = encoding().writeAndFlush(Unpooled.wrappedBuffer(parts));
             drain();
         } else if (left > 0) {
-            sent = encoding.writeAndFlush(
-                    Unpooled.buffer(left).writeBytes(parts[0]).writeBytes(parts[1]));
+            sent = encoding()
+                    .writeAndFlush(Unpooled.buffer(left).writeBytes(parts[0]).writeBytes(parts[1]));
         }
+    }
+
+    private ChannelHandlerContext encoding() throws IOException {
+        return Optional.ofNullable(channel.pipeline().context(WholeResponseEncoder.class))
+                .orElseThrow(() -> new IOException("the client is gone"));
     }
 
     /** If so, a small response can be sent without waiting. */

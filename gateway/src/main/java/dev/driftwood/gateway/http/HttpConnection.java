@@ -116,7 +116,7 @@ final class HttpConnection implements Runnable {
             boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
             var exchange = new HttpExchange(request, isEncrypted, body, outbox, client, isFinishing);
             handle(exchange);
-            exchange.quickRefusal().ifPresent(refusal -> refusals.add(request, refusal));
+            exchange.repeatableRefusal().ifPresent(refusal -> refusals.add(request, refusal));
             return exchange.leavesConnectionReusable();
         } finally {
             body.release();

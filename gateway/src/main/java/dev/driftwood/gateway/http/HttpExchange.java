@@ -40,7 +40,7 @@ public final class HttpExchange {
     private final BooleanSupplier isLast;
     private final String id = newId();
     private final AtomicBoolean isClaimed = new AtomicBoolean();
-    private Optional<QuickRefusal> quickRefusal = Optional.empty();
+    private Optional<RecentRefusals.Refusal> repeatable = Optional.empty();
     private int status;
     private boolean keepAlive;
     private boolean complete;
@@ -175,8 +175,8 @@ public final class HttpExchange {
         return unknown;
     }
 
-    Optional<QuickRefusal> quickRefusal() {
-        return quickRefusal;
+    Optional<RecentRefusals.Refusal> repeatableRefusal() {
+        return repeatable;
     }
 
     boolean leavesConnectionReusable() {
@@ -188,10 +188,6 @@ public final class HttpExchange {
         return !isClaimed.getAndSet(true);
     }
 
-    static HttpHeaders stamped(Response response, String id) {
-        return response.headers().set("Date", HttpDates.format(Instant.now())).set(ID_HEADER, id);
-    }
-
     private HttpResponse commit(Response response) throws IOException {
         if (status != 0) {
             throw new IllegalStateException("a second response to " + head.method() + " after status " + status);
@@ -200,9 +196,10 @@ public final class HttpExchange {
             throw new IOException("the request has been answered in its handler's place");
         }
         status = response.status();
-        quickRefusal = response.quickRefusal();
         keepAlive = body.skipRest() && HttpUtil.isKeepAlive(head) && !isLast.getAsBoolean();
-        HttpHeaders headers = stamped(response, id);
+        HttpHeaders headers = response.headers().set("Date", HttpDates.format(Instant.now()));
+        repeatable = response.quickRefusal().map(judge -> RecentRefusals.Refusal.like(response, judge));
+        headers.set(ID_HEADER, id);
         if (response.body().length() == Response.UNKNOWN_LENGTH) {
             if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
                 headers.set("Transfer-Encoding", "chunked");

@@ -6,6 +6,6 @@ import java.util.function.Function;
 /** Refuses a request that has the target and the credentials of one that was refused before it. It must never block. */
 @FunctionalInterface
 public interface QuickRefusal {
-    /** Returns a small response that is in memory, or nothing if the request should be handled as usual. */
-    Optional<Response> of(Function<String, Optional<String>> header, String uncheckedBody);
+    /** Returns a small body, to go with the first refusal's status and headers, or nothing if the request should be handled as usual. */
+    Optional<byte[]> of(Function<String, Optional<String>> header, String uncheckedBody);
 }

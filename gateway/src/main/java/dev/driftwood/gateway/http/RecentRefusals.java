@@ -1,10 +1,14 @@
 package dev.driftwood.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -21,14 +25,29 @@ final class RecentRefusals {
     private final MonotonicClock clock;
     private volatile Period period;
 
-    private record Period(Map<String, QuickRefusal> byLikeness, Deadline end) {}
+    private record Period(Map<String, Refusal> byLikeness, Deadline end) {}
+
+    /** @param commonHead the status line and the headers that its repetitions share */
+    record Refusal(String commonHead, QuickRefusal judge) {
+        static Refusal like(Response first, QuickRefusal judge) {
+            var head = new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(first.status()) + "\r\n");
+            first.headers().forEach(header -> head.append(header.getKey() + ": " + header.getValue() + "\r\n"));
+            return new Refusal(head.toString(), judge);
+        }
+
+        ByteBuffer headFor(byte[] body) {
+            String head = commonHead + HttpExchange.ID_HEADER + ": " + HttpExchange.newId() + "\r\nContent-Length: "
+                    + body.length + "\r\n\r\n";
+            return ByteBuffer.wrap(head.getBytes(ISO_8859_1));
+        }
+    }
 
     RecentRefusals(MonotonicClock clock) {
         this.clock = clock;
         period = new Period(Map.of(), Deadline.after(clock, Duration.ZERO));
     }
 
-    synchronized void add(HttpRequest refused, QuickRefusal refusal) {
+    synchronized void add(HttpRequest refused, Refusal refusal) {
         if (!hasAny()) {
             period = new Period(new ConcurrentHashMap<>(), Deadline.after(clock, MEMORY));
         }
@@ -43,7 +62,7 @@ final class RecentRefusals {
     }
 
     /** Call it only just after {@link #hasAny}. */
-    Optional<QuickRefusal> like(HttpRequest head) {
+    Optional<Refusal> like(HttpRequest head) {
         return Optional.ofNullable(period.byLikeness().get(likenessOf(head)));
     }
 

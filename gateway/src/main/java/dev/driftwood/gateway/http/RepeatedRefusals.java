@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +69,13 @@ final class RepeatedRefusals extends ChannelInboundHandlerAdapter {
         if (!isPlain(head, body) || isLast.getAsBoolean() || !inbox.isAwaitingRequest() || !outbox.isDrained()) {
             return false;
         }
-        Optional<Response> refusal = recent.like(head)
-                .flatMap(last -> last.of(
+        Optional<RecentRefusals.Refusal> first = recent.like(head);
+        Optional<byte[]> reply = first.flatMap(refusal -> refusal.judge()
+                .of(
                         name -> Optional.ofNullable(head.headers().get(name)),
                         body.content().toString(UTF_8)));
-        refusal.ifPresent(this::send);
-        return refusal.isPresent();
+        reply.ifPresent(bytes -> send(first.orElseThrow().headFor(bytes), bytes));
+        return reply.isPresent();
     }
 
     private static boolean isPlain(HttpRequest head, LastHttpContent body) {
@@ -86,15 +85,10 @@ final class RepeatedRefusals extends ChannelInboundHandlerAdapter {
                 && !head.headers().containsValue(HttpHeaderNames.CONNECTION, "close", true);
     }
 
-    private void send(Response response) {
-        HttpHeaders headers = HttpExchange.stamped(response, HttpExchange.newId())
-                .set("Content-Length", response.body().length());
+    private void send(ByteBuffer head, byte[] body) {
         inbox.waitAfresh();
         try {
-            outbox.sendWhole(
-                    new DefaultHttpResponse(
-                            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), headers),
-                    response.bodyInMemory().orElseThrow().asReadOnlyByteBuffer());
+            outbox.sendWhole(head, ByteBuffer.wrap(body));
         } catch (IOException _) {
             // The client is gone, which the next read shows.
         }

@@ -15,9 +15,10 @@ record AccessKey(
         boolean monitor,
         boolean readVersions,
         boolean deleteVersions,
+        boolean erase,
         List<String> deploy) {
 
     Permissions permissions() {
-        return new Permissions(new Grants(read, write), invoke, monitor, readVersions, deleteVersions, deploy);
+        return new Permissions(new Grants(read, write), invoke, monitor, readVersions, deleteVersions, erase, deploy);
     }
 }

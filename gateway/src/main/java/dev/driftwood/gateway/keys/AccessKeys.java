@@ -74,6 +74,7 @@ public final class AccessKeys {
                 key.getMonitor(),
                 key.getReadVersions(),
                 key.getDeleteVersions(),
+                key.getErase(),
                 key.getDeployList());
     }
 }

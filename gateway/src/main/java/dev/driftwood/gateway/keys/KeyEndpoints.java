@@ -37,7 +37,8 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
 
             boolean monitor,
             boolean readVersions,
-            boolean deleteVersions) {}
+            boolean deleteVersions,
+            boolean erase) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -64,6 +65,7 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
                         .setMonitor(wanted.monitor())
                         .setReadVersions(wanted.readVersions())
                         .setDeleteVersions(wanted.deleteVersions())
+                        .setErase(wanted.erase())
                         .build());
         return Json.response(201, credentials).with("Cache-Control", "no-store");
     }

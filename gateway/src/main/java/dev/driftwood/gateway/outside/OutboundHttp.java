@@ -77,10 +77,6 @@ public final class OutboundHttp implements AutoCloseable {
         this.isOwnPort = isOwnPort;
     }
 
-    AllowedHosts hosts() {
-        return hosts;
-    }
-
     HttpUriRequestBase request(String method, String text, String invocation) throws Unanswered {
         HttpUrl url = HttpUrl.parse(text).orElseThrow();
         if (!hosts.lists(url)) {

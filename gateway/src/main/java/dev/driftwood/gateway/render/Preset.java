@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.driftwood.gateway.api.Json;
-import dev.driftwood.gateway.api.TypingMistakes;
+import dev.driftwood.gateway.api.LikelyTypoCheck;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -41,7 +41,7 @@ record Preset(String name, StoredPreset stored) {
             JsonNodeType.NUMBER,
             "public",
             JsonNodeType.BOOLEAN,
-            TypingMistakes.AS_WRITTEN,
+            LikelyTypoCheck.AS_WRITTEN,
             JsonNodeType.BOOLEAN);
 
     static Preset parse(String name, byte[] json) throws RequestFailure {
@@ -51,12 +51,12 @@ record Preset(String name, StoredPreset stored) {
         }
         JsonNode body = Json.exactTree(json);
         checkFields(body);
-        if (!body.path(TypingMistakes.AS_WRITTEN).booleanValue()) {
-            TypingMistakes.refuseInPrefix("prefix", body.path("prefix").asText());
+        if (!body.path(LikelyTypoCheck.AS_WRITTEN).booleanValue()) {
+            LikelyTypoCheck.refuseInPrefix("prefix", body.path("prefix").asText());
             for (JsonNode prefix : body.path("read")) {
-                TypingMistakes.refuseInPrefix("read", prefix.asText());
+                LikelyTypoCheck.refuseInPrefix("read", prefix.asText());
             }
-            TypingMistakes.refusePlaceholders("arguments", body.path("arguments"));
+            LikelyTypoCheck.refusePlaceholders("arguments", body.path("arguments"));
         }
         List<String> readable = readable(body);
         var stored = StoredPreset.newBuilder()

@@ -1,13 +1,13 @@
 package dev.driftwood.gateway.s3;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.store.BucketSettings;
 import java.util.Optional;
 
@@ -18,13 +18,15 @@ record BucketSetting<T extends MessageLite>(S3StoreAdapter storage, String name,
 
     Optional<T> get(String bucket) {
         return (isLeased() ? settings().lastKnown(bucket, name) : settings().get(bucket, name, Api.deadline()))
-                .map(this::parse);
+                .map(bytes -> Messages.parse(parser, bytes));
     }
 
     /** Like {@link #get}, but a node that does not get a lease soon finds nothing, and does not fail. */
     Optional<T> getIfLeased(String bucket) {
         storage.store().catalog().renewIfQuick(Api.deadline());
-        return isLeased() ? settings().lastKnown(bucket, name).map(this::parse) : Optional.empty();
+        return isLeased()
+                ? settings().lastKnown(bucket, name).map(bytes -> Messages.parse(parser, bytes))
+                : Optional.empty();
     }
 
     boolean mayBeSet(String bucket) {
@@ -61,13 +63,5 @@ record BucketSetting<T extends MessageLite>(S3StoreAdapter storage, String name,
 
     private BucketSettings settings() {
         return new BucketSettings(storage.store().catalog());
-    }
-
-    private T parse(ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a bucket's " + name + " setting is malformed", e);
-        }
     }
 }

@@ -45,10 +45,6 @@ public final class HostAddressing {
                 .toList();
     }
 
-    public HostAddressing(Collection<String> domains, Collection<String> ownNames) {
-        this(domains, ownNames, List.of());
-    }
-
     /** The bucket that a {@code Host} header names. The longest domain that fits decides. */
     public Optional<String> bucketIn(String host) {
         String name = nameIn(host);

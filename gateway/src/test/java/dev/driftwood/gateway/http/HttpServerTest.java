@@ -64,11 +64,10 @@ class HttpServerTest {
         var handled = new CompletableFuture<Thread>();
         RawClient client = connect(serve(exchange -> {
             handled.complete(Thread.currentThread());
-            exchange.send(Response.of(
-                            429, "text/plain", exchange.request().body().readAllBytes())
-                    .repeatedBy((_, body) -> Optional.of(
-                                    Response.of(429, "text/plain", ("quick " + body).getBytes(ISO_8859_1)))
-                            .filter(_ -> !body.equals("p"))));
+            exchange.send(
+                    Response.of(429, "text/plain", exchange.request().body().readAllBytes())
+                            .repeatedBy((_, body) -> Optional.of(("quick " + body).getBytes(ISO_8859_1))
+                                    .filter(_ -> !body.equals("p"))));
         }));
         String post = "POST /a HTTP/1.1\r\nAuthorization: one\r\nContent-Length: 1\r\n\r\n";
         List<String> replies = new ArrayList<>();

@@ -11,8 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HostAddressingTest {
-    private final HostAddressing addressing =
-            new HostAddressing(List.of("example.com", "S3.example.com"), List.of("s0.example.com", "s0.internal"));
+    private final HostAddressing addressing = new HostAddressing(
+            List.of("example.com", "S3.example.com"), List.of("s0.example.com", "s0.internal"), List.of());
 
     @ParameterizedTest
     @CsvSource({

@@ -21,13 +21,13 @@ import dev.driftwood.invocation.wire.EarlierOutputs;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.OutsideProgress;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
@@ -66,7 +66,7 @@ public final class Attempt implements CommittingAttempt {
     private volatile @Nullable InvocationDeadline deadline;
     private volatile EarlyStart earlyStart;
     private Overlay overlay;
-    private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
+    private volatile AttemptLocks turns = new AttemptLocks(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private List<Change> ownChanges = List.of();
@@ -125,24 +125,24 @@ public final class Attempt implements CommittingAttempt {
         return attempt;
     }
 
-    public static Attempt unpack(Luggage luggage, int continuationBytes, AttemptTrace.Stop here) {
+    public static Attempt unpack(ShippedAttempt shipped, int continuationBytes, AttemptTrace.Stop here) {
         var attempt = new Attempt(
-                luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
-                luggage.getRequest(),
-                luggage.getOverlay(),
-                AttemptTrace.arrive(here, luggage, continuationBytes));
-        if (luggage.hasLeading()) {
-            attempt.lead(luggage.getLeading().toBuilder());
+                shipped.hasNumber() ? InvocationNumber.of(shipped.getNumber()) : null,
+                shipped.getRequest(),
+                shipped.getOverlay(),
+                AttemptTrace.arrive(here, shipped, continuationBytes));
+        if (shipped.hasLeading()) {
+            attempt.lead(shipped.getLeading().toBuilder());
         }
-        attempt.earlyStart = new EarlyStart(attempt.journey, luggage.getEarlyStart());
-        attempt.reused = luggage.getReused();
-        attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
-        attempt.earlierOutputs = luggage.getEarlierOutputs();
-        attempt.capture = luggage.getCapture();
-        attempt.outside = luggage.getOutside();
-        attempt.isRetry = luggage.getIsRetry();
-        attempt.task = luggage.hasTask() ? luggage.getTask() : null;
-        return luggage.hasNumber() ? attempt.within(Duration.ofNanos(1000 * luggage.getTimeLeftMicros())) : attempt;
+        attempt.earlyStart = new EarlyStart(attempt.journey, shipped.getEarlyStart());
+        attempt.reused = shipped.getReused();
+        attempt.turns = new AttemptLocks(attempt, shipped.getTurns());
+        attempt.earlierOutputs = shipped.getEarlierOutputs();
+        attempt.capture = shipped.getCapture();
+        attempt.outside = shipped.getOutside();
+        attempt.isRetry = shipped.getIsRetry();
+        attempt.task = shipped.hasTask() ? shipped.getTask() : null;
+        return shipped.hasNumber() ? attempt.within(Duration.ofNanos(1000 * shipped.getTimeLeftMicros())) : attempt;
     }
 
     /** For an invocation that has used some of its time. Call it before the attempt runs. */
@@ -151,31 +151,30 @@ public final class Attempt implements CommittingAttempt {
         return this;
     }
 
-    public Luggage pack() {
-        Luggage.Builder luggage = journey.pack()
+    public ShippedAttempt pack() {
+        ShippedAttempt.Builder shipped = journey.pack()
                 .setRequest(
                         leading == null ? request.toBuilder().clearArguments().build() : request)
                 .setOverlay(overlay.pack())
                 .setTurns(turns.pack())
                 .setIsRetry(isRetry)
                 .setEarlyStart(earlyStart.pack())
-                .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
-            luggage.setNumber(number().toWire())
+            shipped.setNumber(number().toWire())
                     .setTimeLeftMicros(deadline().orElseThrow().moment().remainingNanos() / 1000);
         }
-        task().ifPresent(luggage::setTask);
+        task().ifPresent(shipped::setTask);
         if (!earlierOutputs.equals(EarlierOutputs.getDefaultInstance())) {
-            luggage.setEarlierOutputs(earlierOutputs);
+            shipped.setEarlierOutputs(earlierOutputs);
         }
         if (!capture.equals(CaptureProgress.getDefaultInstance())) {
-            luggage.setCapture(capture);
+            shipped.setCapture(capture);
         }
         if (outside.getRequests() > 0) {
-            luggage.setOutside(outside);
+            shipped.setOutside(outside);
         }
-        return leading == null ? luggage.build() : luggage.setLeading(leading).build();
+        return leading == null ? shipped.build() : shipped.setLeading(leading).build();
     }
 
     boolean canTravel() {
@@ -219,7 +218,7 @@ public final class Attempt implements CommittingAttempt {
     }
 
     /** Call it before the attempt runs. */
-    public void lodgeWith(GuestMemoryLease here) {
+    public void useMemoryLease(GuestMemoryLease here) {
         lodger = here;
         cancelledWhen(here::isCancelled);
     }
@@ -512,7 +511,7 @@ public final class Attempt implements CommittingAttempt {
         return overlay;
     }
 
-    AttemptKeyTurns turns() {
+    AttemptLocks turns() {
         return turns;
     }
 
@@ -536,6 +535,7 @@ public final class Attempt implements CommittingAttempt {
                 .setLog(tail(outcome.stderr(), MAX_LOG_CHARS))
                 .addAllTrace(journey.trace())
                 .setCpuMicros(journey.cpuNanos() / 1000)
+                .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         switch (outcome) {
             case Outcome.Returned _ -> throw new IllegalStateException("only a task returns");

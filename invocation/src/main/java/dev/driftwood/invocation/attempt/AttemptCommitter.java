@@ -25,7 +25,8 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
     CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         attempt.times().enter(Phase.COMMIT);
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
-        attempt.turns().takeForCommit(DeletionCheck.of(attempt, commits).addTo(withRivalsFirst(commits)), store);
+        attempt.turns()
+                .takeForCommit(SourceNotDeletedCheck.of(attempt, commits).addTo(withRivalsFirst(commits)), store);
         CommitOutcome decision = commits.stream()
                                 .anyMatch(commit -> commit.content().isPresent())
                         && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
@@ -70,7 +71,7 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
             throws HomeUnreachable {
         attempt.turns().requireNoPredictionAtTheEnd();
         // The keys come second, so that they are known to have been unchanged at the listings' moment.
-        var inputs = new AttemptInputs(attempt, checks, store);
+        var inputs = new AttemptReadSet(attempt, checks, store);
         if (inputs.checksListings() && inputs.haveListingsChanged(Optional.empty())) {
             return new CommitOutcome.Conflict(
                     ObjectName.parse(attempt.overlay().lock().orElseThrow()));

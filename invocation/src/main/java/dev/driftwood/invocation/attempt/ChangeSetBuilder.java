@@ -21,7 +21,7 @@ final class ChangeSetBuilder {
     private ChangeSetBuilder() {}
 
     static ChangeSet of(Attempt attempt, List<KeyCommit> commits, StoreEffects store) {
-        DeletionCheck check = DeletionCheck.of(attempt, commits);
+        SourceNotDeletedCheck check = SourceNotDeletedCheck.of(attempt, commits);
         return new ChangeSet(
                 Stream.concat(
                                 check.addTo(commits).stream()
@@ -31,13 +31,13 @@ final class ChangeSetBuilder {
                                                         .stream()),
                                 attempt.ownChanges().stream())
                         .toList(),
-                new AttemptInputs(attempt, commits, store),
+                new AttemptReadSet(attempt, commits, store),
                 attempt.origin().getCausesList(),
                 attempt.turns().holder(),
                 attempt.turns().inLine());
     }
 
-    private static Change changeOf(ObjectName name, KeyCommit commit, DeletionCheck check) {
+    private static Change changeOf(ObjectName name, KeyCommit commit, SourceNotDeletedCheck check) {
         KeyEdit edit = commit.content().map(content -> editOf(name, content)).orElseGet(KeyEdit.None::new);
         Optional<Change.MetadataSource> kept = commit.content()
                 .filter(Content::hasKept)
@@ -77,6 +77,6 @@ final class ChangeSetBuilder {
                 : URLConnection.guessContentTypeFromName(name.key());
         return new Metadata(
                 type == null || type.isEmpty() ? Metadata.NONE.contentType() : type,
-                WrittenAttributes.of(content.getAttributesMap()).asStored());
+                OutputMetadata.of(content.getAttributesMap()).asStored());
     }
 }

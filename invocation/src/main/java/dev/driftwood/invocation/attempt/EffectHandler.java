@@ -53,7 +53,7 @@ public record EffectHandler(
                 if (isPlaced && ships(attempt, effect.placedAs(), rest)) {
                     return Optional.empty();
                 }
-                AttemptInputs.beforeReading(attempt, store);
+                AttemptReadSet.beforeReading(attempt, store);
                 boolean pulls = isPlaced && store.startPulling(effect.placedAs(), attempt.journey());
                 attempt.times().enter(Phase.of(effect, pulls));
                 EffectAnswer answer = effects.perform(effect, rest, buffer);
@@ -86,7 +86,8 @@ public record EffectHandler(
     private EffectAnswerer effectsOf(Attempt attempt) {
         Grants grants = Grants.of(attempt.request().getCode());
         EffectAnswerer objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
-        EffectAnswerer effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, store, objects));
+        EffectAnswerer effects =
+                new PipelinedAppendEffects(attempt, new ForkingEffects(attempt, forks, store, objects));
         return feature.effects(attempt, effects);
     }
 

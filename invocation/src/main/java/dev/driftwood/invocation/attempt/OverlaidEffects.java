@@ -89,7 +89,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
 
     private static Optional<EffectAnswer> rejectAttributes(Effect.Mutation mutation) {
         return mutation instanceof Effect.Write write && !write.attributes().isEmpty()
-                ? WrittenAttributes.of(write.attributes())
+                ? OutputMetadata.of(write.attributes())
                         .fault()
                         .map(why -> new EffectAnswer.Rejected("cannot write " + write.key() + ". " + why))
                 : Optional.empty();
@@ -121,7 +121,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             if (of.attempt.task().isPresent()) {
                 return of.store.lookUp(key);
             }
-            AttemptKeyTurns turns = of.attempt.turns();
+            AttemptLocks turns = of.attempt.turns();
             Optional<StoredKey> inLine = effect instanceof Effect.Append append && !append.isBlind() && turns.isFree()
                     ? of.joinLine(append)
                     : Optional.empty();

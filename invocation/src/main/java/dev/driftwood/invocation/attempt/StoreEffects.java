@@ -24,13 +24,13 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.AppendPosition;
 import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.commit.TurnAnswer;
-import dev.driftwood.store.listing.ListingWatch;
+import dev.driftwood.store.commit.LockAnswer;
+import dev.driftwood.store.commit.Transaction;
+import dev.driftwood.store.listing.ListingDeletionWatch;
 import dev.driftwood.store.listing.PageSource;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectName;
@@ -52,7 +52,7 @@ public final class StoreEffects {
     /** Long enough to sit out an election. After that, another attempt may have better luck from another node. */
     private static final Duration PATIENCE = Duration.ofSeconds(6);
 
-    /** So many rounds of that patience outlast the time that an invocation has. */
+    /** So many transactions of that patience outlast the time that an invocation has. */
     private static final int MAX_ROUNDS_AT_STALLED_DISKS = 4;
 
     /** After this a read takes a buffer, and goes the way that can turn to other holders. */
@@ -129,17 +129,17 @@ public final class StoreEffects {
                 .map(object -> object.etag());
     }
 
-    TurnAnswer<StoredKey> lookUpInTurn(String key, KeyTurn turn) {
+    LockAnswer<StoredKey> lookUpInTurn(String key, KeyLock turn) {
         return stateOf(key, name -> store.lookUpInTurn(name, turn, patience(0)).map(state -> found(Optional.of(state))))
-                .orElseGet(() -> new TurnAnswer.Granted<>(StoredKey.getDefaultInstance()));
+                .orElseGet(() -> new LockAnswer.Granted<>(StoredKey.getDefaultInstance()));
     }
 
-    TurnAnswer<AppendPlace> joinAppends(String key, KeyTurn turn, long length, List<ObjectName> beside) {
+    LockAnswer<AppendPosition> joinAppends(String key, KeyLock turn, long length, List<ObjectName> beside) {
         return stateOf(key, name -> store.joinAppends(name, turn, length, beside, patience(0)))
                 .orElseThrow();
     }
 
-    void renewTurn(String key, long holder, KeyTurn.Activity activity) {
+    void renewTurn(String key, long holder, KeyLock.Activity activity) {
         store.renewTurn(ObjectName.parse(key), holder, activity);
     }
 
@@ -282,16 +282,16 @@ public final class StoreEffects {
     }
 
     /** If it is the holders' disks that are late, another attempt would only join the same queues, so this one asks again. */
-    private void fill(ByteBuffer buffer, Effect.Read read, long since, Deadline deadline, int round) {
+    private void fill(ByteBuffer buffer, Effect.Read read, long since, Deadline deadline, int transaction) {
         ObjectName name = ObjectName.parse(read.key());
         boolean wasStalled = store.isAHolderStalled(name);
         try {
             watched(name, () -> store.read(name, read.version(), read.offset(), buffer, since, deadline));
         } catch (StoreException.Unavailable e) {
-            if (round == MAX_ROUNDS_AT_STALLED_DISKS || !(wasStalled || store.isAHolderStalled(name))) {
+            if (transaction == MAX_ROUNDS_AT_STALLED_DISKS || !(wasStalled || store.isAHolderStalled(name))) {
                 throw e;
             }
-            fill(buffer.rewind(), read, since, patience(read.length()), round + 1);
+            fill(buffer.rewind(), read, since, patience(read.length()), transaction + 1);
         }
     }
 
@@ -385,9 +385,9 @@ public final class StoreEffects {
         return listingFrom(store.listings()).answerWithin(grants, list);
     }
 
-    RepeatedListings listAgain(Grants grants, Optional<Round> staged) {
-        ListingWatch watch = store.listings().watch(staged);
-        return new CommitListings(watch, listingFrom(watch), grants);
+    RepeatedListings listAgain(Grants grants, Optional<Transaction> staged) {
+        ListingDeletionWatch watch = store.listings().watch(staged);
+        return new ListingRevalidation(watch, listingFrom(watch), grants);
     }
 
     private KeyListing listingFrom(PageSource pages) {

@@ -88,7 +88,7 @@ public final class CommitCoordinator {
         } else if (namesBytesOf(changes) > MAX_NAMES_BYTES) {
             String why = "the names of the objects that it writes exceed " + MAX_NAMES_BYTES / 1024
                     + " KiB; split the work over several invocations";
-            return end(attempt, RunCommit.failed(ending, "history_limit", why, true));
+            return end(attempt, RunTransaction.failed(ending, "history_limit", why, true));
         }
         Optional<Blocked> obstacle = unavailableShardOf(changes);
         if (obstacle.isPresent()) {
@@ -97,7 +97,7 @@ public final class CommitCoordinator {
         try {
             return prepareAndCommit(attempt, ending, changes);
         } catch (StoreException.DiskFull full) {
-            return end(attempt, RunCommit.failed(ending, "disk_full", String.valueOf(full.getMessage()), false));
+            return end(attempt, RunTransaction.failed(ending, "disk_full", String.valueOf(full.getMessage()), false));
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
             return stop(
                     attempt,
@@ -107,7 +107,7 @@ public final class CommitCoordinator {
         }
     }
 
-    /** Whether a round of this node has lately given way to another at the key. */
+    /** Whether a transaction of this node has lately given way to another at the key. */
     public boolean hasGivenWayAt(String key) {
         return gaveWayAt.contains(key);
     }
@@ -153,7 +153,7 @@ public final class CommitCoordinator {
             return inItsTurn(
                     attempt,
                     ending,
-                    new RunCommit(
+                    new RunTransaction(
                                     steps,
                                     store,
                                     clock,

@@ -12,7 +12,7 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.GroupCalls;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -34,8 +34,9 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways, Executor background
                 Command.newBuilder().setEnd(end));
     }
 
-    Verdict plan(CommittingAttempt attempt, Command.Plan round) throws HomeUnreachable {
-        Command.Plan plan = round.toBuilder().setIsUrgent(isUrgent(attempt)).build();
+    Verdict plan(CommittingAttempt attempt, Command.Plan transaction) throws HomeUnreachable {
+        Command.Plan plan =
+                transaction.toBuilder().setIsUrgent(isUrgent(attempt)).build();
         return take(
                 attempt,
                 FirstStep.newBuilder().setPlan(plan),
@@ -43,17 +44,17 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways, Executor background
     }
 
     /**
-     * For a round whose client has been answered. Its attempt ends at once, unless its ending needs its permit, or home is so slow that
+     * For a transaction whose client has been answered. Its attempt ends at once, unless its ending needs its permit, or home is so slow that
      * it would take the attempt's silence for a loss.
      */
-    void finishAnswered(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
+    void finishAnswered(Transaction transaction, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
             throws HomeUnreachable {
         if (planned.getEnding().getSerializedSize() > CommitAdmission.SMALL_ENDING_BYTES
-                || homes.commandTime(List.of(round.home())).compareTo(GroupCalls.LONGEST_WAIT_FOR_AN_ENTRY) > 0) {
-            var _ = homes.finish(round, planned, writes);
+                || homes.commandTime(List.of(transaction.home())).compareTo(GroupCalls.LONGEST_WAIT_FOR_AN_ENTRY) > 0) {
+            var _ = homes.finish(transaction, planned, writes);
             return;
         }
-        background.execute(() -> homes.finishAlong(round, planned, writes));
+        background.execute(() -> homes.finishAlong(transaction, planned, writes));
     }
 
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */

@@ -3,7 +3,7 @@ package dev.driftwood.invocation.delivery;
 import com.google.protobuf.CodedOutputStream;
 import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.home.LedgerFeature;
+import dev.driftwood.invocation.home.LedgerHooks;
 import dev.driftwood.invocation.home.RevivalLedger;
 import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.AppliedWrite;
@@ -34,7 +34,7 @@ import dev.driftwood.store.wire.Event;
  *
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
  */
-public class TriggerDeliveries implements LedgerFeature {
+public class TriggerDeliveries implements LedgerHooks {
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     private static final int MAX_RETRIES = 6;
 
@@ -51,8 +51,8 @@ public class TriggerDeliveries implements LedgerFeature {
         this.context = context;
     }
 
-    private LostDeliveries lost() {
-        return new LostDeliveries(homes, context, this);
+    private LostDeliveryGuard lost() {
+        return new LostDeliveryGuard(homes, context, this);
     }
 
     @Override

@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.failure;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.FailureQuery;
 import dev.driftwood.invocation.wire.FailureReport;
 import dev.driftwood.invocation.wire.IndexedFailure;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.SendPosition;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
@@ -71,32 +71,27 @@ public final class FailureIndex {
 
     /** @param range after a split, the table also has the other half's rows */
     public static FailureReport search(TableView table, ByteString encoded, HashRange range) {
-        try {
-            FailureQuery query = FailureQuery.parseFrom(encoded.substring(QUERY.size()));
-            FailureReport.Builder report = FailureReport.newBuilder().setLastHash(range.last());
-            int searched = 0;
-            int bytes = 0;
-            for (var row : table.scan(query.hasFrom() ? key(query.getFrom()) : ROWS, TableView.endOf(ROWS))) {
-                IndexedFailure failure = IndexedFailure.parseFrom(row.value());
-                if (failure.getPosition().getTimeMillis() < query.getSinceMillis()) {
-                    break;
-                }
-                boolean isWanted =
-                        matches(failure, query) && range.contains(InvocationIds.homeOf(failure.getInvocation()));
-                bytes += isWanted ? row.value().size() : 0;
-                if (searched++ == MAX_ROWS_SEARCHED
-                        || bytes > FailurePage.MAX_BYTES_OF_A_SHARD
-                        || (isWanted && report.getFailuresCount() == query.getLimit())) {
-                    return report.setNext(failure.getPosition()).build();
-                }
-                if (isWanted) {
-                    report.addFailures(failure);
-                }
+        FailureQuery query = Messages.parse(FailureQuery.parser(), encoded.substring(QUERY.size()));
+        FailureReport.Builder report = FailureReport.newBuilder().setLastHash(range.last());
+        int searched = 0;
+        int bytes = 0;
+        for (var row : table.scan(query.hasFrom() ? key(query.getFrom()) : ROWS, TableView.endOf(ROWS))) {
+            IndexedFailure failure = Messages.parse(IndexedFailure.parser(), row.value());
+            if (failure.getPosition().getTimeMillis() < query.getSinceMillis()) {
+                break;
             }
-            return report.build();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("an index of failures is malformed", e);
+            boolean isWanted = matches(failure, query) && range.contains(InvocationIds.homeOf(failure.getInvocation()));
+            bytes += isWanted ? row.value().size() : 0;
+            if (searched++ == MAX_ROWS_SEARCHED
+                    || bytes > FailurePage.MAX_BYTES_OF_A_SHARD
+                    || (isWanted && report.getFailuresCount() == query.getLimit())) {
+                return report.setNext(failure.getPosition()).build();
+            }
+            if (isWanted) {
+                report.addFailures(failure);
+            }
         }
+        return report.build();
     }
 
     private static boolean matches(IndexedFailure failure, FailureQuery query) {

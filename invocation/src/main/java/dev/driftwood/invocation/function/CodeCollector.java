@@ -98,11 +98,11 @@ final class CodeCollector {
                 .filter(function ->
                         !function.value().hasCode() && !function.value().hasAwaited())
                 .toList();
-        List<Entry<AwaitedVersions>> notes = recent.list(FirstDeployments.NOTES);
+        List<Entry<AwaitedVersions>> notes = recent.list(PendingFirstDeployments.NOTES);
         noteUnused(Stream.of(modules, deletions, notes).flatMap(List::stream).collect(Collectors.toSet()));
 
         forgetOnceNoDeploymentNeeds(FUNCTIONS, deletions);
-        forgetOnceNoDeploymentNeeds(FirstDeployments.NOTES, notes);
+        forgetOnceNoDeploymentNeeds(PendingFirstDeployments.NOTES, notes);
         removeUnlessInUse(modules.stream()
                 .filter(module ->
                         hasBeenUnusedFor(module, module.value().getAwaitedBy() == 0 ? GRACE : GRACE_FOR_DEPLOYMENTS))

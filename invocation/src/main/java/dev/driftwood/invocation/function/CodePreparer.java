@@ -24,10 +24,10 @@ final class CodePreparer implements AutoCloseable {
     private static final int NOT_BEGUN = -1;
 
     /** @param places bound the disk that the waiting code takes */
-    private record Queue(CodeThreads threads, Semaphore places) {}
+    private record Queue(CompilationThreads threads, Semaphore places) {}
 
-    private final Queue ordinary = new Queue(new CodeThreads("module-preparer", 2), new Semaphore(64));
-    private final Queue large = new Queue(new CodeThreads("large-module-preparer", 1), new Semaphore(4));
+    private final Queue ordinary = new Queue(new CompilationThreads("module-preparer", 2), new Semaphore(64));
+    private final Queue large = new Queue(new CompilationThreads("large-module-preparer", 1), new Semaphore(4));
     private final FunctionRuntime runtime = new FunctionRuntime();
     private final ModuleRegistry registry;
     private final JobMemory memory;

@@ -54,7 +54,7 @@ public final class Deployment {
             CodePreparer preparer,
             NativeBuilds nativeBuilds,
             LoadedModules modules,
-            CodeThreads starters,
+            CompilationThreads starters,
             JobMemory memory) {}
 
     private record Takeover(FunctionRecord current, boolean nameWasKnown) {
@@ -96,7 +96,7 @@ public final class Deployment {
         try {
             return buildAndTakeOver(progress);
         } finally {
-            FirstDeployments.end(services.catalog(), name(), draft.getVersion(), deadline.clock());
+            PendingFirstDeployments.end(services.catalog(), name(), draft.getVersion(), deadline.clock());
         }
     }
 
@@ -174,7 +174,7 @@ public final class Deployment {
                     .orElse(List.of());
             FunctionCatalog.point(
                     transaction, name(), FunctionHistory.afterDeploying(record, before, transaction.now()));
-            FirstDeployments.forget(transaction, name(), version -> version <= record.getVersion());
+            PendingFirstDeployments.forget(transaction, name(), version -> version <= record.getVersion());
         }
         // This fails the transaction if the image has been collected, so a name never points at nothing.
         image.stopAwaiting(transaction);

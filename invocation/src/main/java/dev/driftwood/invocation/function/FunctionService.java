@@ -38,8 +38,8 @@ public final class FunctionService implements AutoCloseable {
     private final Catalog catalog;
     private final CodePreparer preparer;
     // Deployments have threads of their own, so that they never hold up an invocation.
-    private final CodeThreads starters = new CodeThreads(GuestThread.factory("start-up"), THREADS);
-    private final CodeThreads loaders = new CodeThreads("module-loader", THREADS);
+    private final CompilationThreads starters = new CompilationThreads(GuestThread.factory("start-up"), THREADS);
+    private final CompilationThreads loaders = new CompilationThreads("module-loader", THREADS);
     private final NativeCompiler compiler;
     private final Functions functions;
     private final LoadedModules modules;

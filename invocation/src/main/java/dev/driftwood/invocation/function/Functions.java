@@ -138,7 +138,7 @@ public final class Functions {
     }
 
     /** The engine of each node that answers in time. */
-    public List<NodeEngine> engines() {
+    public List<EngineStatus> engines() {
         return services.nativeBuilds().engines();
     }
 
@@ -153,7 +153,7 @@ public final class Functions {
         var existed = new AtomicBoolean();
         catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
             long version = FunctionCatalog.nextVersion(transaction);
-            boolean stopsADeployment = FirstDeployments.forget(transaction, name, _ -> true);
+            boolean stopsADeployment = PendingFirstDeployments.forget(transaction, name, _ -> true);
             existed.compareAndSet(false, stopsADeployment || FunctionCatalog.exists(transaction, name));
             FunctionCatalog.point(
                     transaction,

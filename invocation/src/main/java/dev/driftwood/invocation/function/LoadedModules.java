@@ -55,7 +55,7 @@ public final class LoadedModules {
     private final CodeStore codeStore;
     private final NativeCompiler compiler;
     private final NativeBuilds nativeBuilds;
-    private final CodeThreads loaders;
+    private final CompilationThreads loaders;
     private final FunctionRuntime jvmRuntime = new FunctionRuntime();
     /** A module that the cache has dropped stays until its last run ends, so there is as much room again for those. */
     private final ModuleMemoryBudget memory = new ModuleMemoryBudget(2 * MAX_LOADED_BYTES);
@@ -81,7 +81,7 @@ public final class LoadedModules {
             CodeStore codeStore,
             NativeCompiler compiler,
             NativeBuilds nativeBuilds,
-            CodeThreads loaders) {
+            CompilationThreads loaders) {
         this.catalog = catalog;
         this.codeStore = codeStore;
         this.compiler = compiler;
@@ -117,14 +117,14 @@ public final class LoadedModules {
 
     private LoadedModule load(String hash) throws InvalidModuleException {
         CompletableFuture<LoadedModule> loading = loaded.get(hash, (_, _) -> loadInBackground(hash));
-        LoadedModule module = CodeThreads.await(loading);
+        LoadedModule module = CompilationThreads.await(loading);
         if (module.fallbackReason().equals(Optional.of(NOT_COMPILED_YET))) {
             String engine = compiler.engineName().orElseThrow();
             if (settledCodeOrRequest(catalog.lastKnown(), hash, engine).isEmpty()) {
                 return module;
             }
             loaded.asMap().remove(hash, loading);
-            return CodeThreads.await(loaded.get(hash, (_, _) -> loadInBackground(hash)));
+            return CompilationThreads.await(loaded.get(hash, (_, _) -> loadInBackground(hash)));
         }
         return module;
     }

@@ -59,7 +59,7 @@ final class ModuleRegistry {
     }
 
     long numberDeployment(String name) {
-        return change(transaction -> FirstDeployments.begin(transaction, name));
+        return change(transaction -> PendingFirstDeployments.begin(transaction, name));
     }
 
     /** The code that has been prepared from this source, if there is any. */

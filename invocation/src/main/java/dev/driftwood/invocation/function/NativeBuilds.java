@@ -121,7 +121,7 @@ final class NativeBuilds {
         });
     }
 
-    List<NodeEngine> engines() {
+    List<EngineStatus> engines() {
         List<NodeId> nodes = maps.current().members().stream()
                 .map(Member::id)
                 .filter(node -> !liveness.isSuspect(node))
@@ -130,13 +130,13 @@ final class NativeBuilds {
                 .await(_ -> false, Deadline.after(CALL_TIMEOUT));
         return answers.entrySet().stream()
                 .map(answer -> describe(answer.getKey(), answer.getValue()))
-                .sorted(Comparator.comparing(NodeEngine::name))
+                .sorted(Comparator.comparing(EngineStatus::name))
                 .toList();
     }
 
-    private static NodeEngine describe(NodeId node, CompilerStatus status) {
+    private static EngineStatus describe(NodeId node, CompilerStatus status) {
         boolean isNative = !status.getEngine().isEmpty();
-        return new NodeEngine(
+        return new EngineStatus(
                 node.name(),
                 isNative ? EngineChoice.NATIVE : EngineChoice.JVM,
                 Optional.of(status.getHindrance()).filter(why -> isNative && !why.isEmpty()),

@@ -55,7 +55,7 @@ final class NativeCompiler implements AutoCloseable {
 
     /** Its state is guarded by the compiler. */
     private static final class Queue {
-        final CodeThreads thread;
+        final CompilationThreads thread;
 
         /** Of modules, of which the first is being compiled. */
         final List<String> hashes = new ArrayList<>();
@@ -63,7 +63,7 @@ final class NativeCompiler implements AutoCloseable {
         int percent;
 
         Queue(String name) {
-            thread = new CodeThreads(name, 1);
+            thread = new CompilationThreads(name, 1);
         }
     }
 

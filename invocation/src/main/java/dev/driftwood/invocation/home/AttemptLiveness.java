@@ -78,7 +78,7 @@ final class AttemptLiveness {
         handledAt = seenAt;
     }
 
-    /** Only a new attempt needs time to report. One whose round has just been settled has been quiet for long enough. */
+    /** Only a new attempt needs time to report. One whose transaction has just been settled has been quiet for long enough. */
     void endHandling(long now) {
         isBeingHandled = false;
         if (isBeingRetried) {

@@ -10,9 +10,9 @@ import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
-import dev.driftwood.store.commit.ReceiptOrder;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.ReceiptRequest;
+import dev.driftwood.store.commit.Transaction;
+import dev.driftwood.store.commit.TransactionDecider;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.HomeShardChanges;
 import java.time.Duration;
@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  *
  * <pre>
  *   all keys at home          End
- *   one key elsewhere         Plan --> write ----------------------> Finish     a direct round
- *   several keys              Plan --> stage --> Decide --> apply --> Finish     a staged round
+ *   one key elsewhere         Plan --> write ----------------------> Finish     a direct transaction
+ *   several keys              Plan --> stage --> Decide --> apply --> Finish     a staged transaction
  *                                 \________\___ Abort
  * </pre>
  *
@@ -39,20 +39,20 @@ import java.util.stream.Stream;
  * Any number of attempts may run at the same time, for nobody can tell a dead one from a slow one.
  *
  * <ol>
- *   <li><b>An invocation has one round at a time.</b> Plan is granted only if every earlier round was aborted, and to one sender.
- *       Nothing is sent to a shard before that, and all that is sent bears the round's number, which is never used again.
- *   <li><b>A staged round takes effect in Decide.</b> Until then its rows are invisible, and anybody may abort it. Each row has
+ *   <li><b>An invocation has one transaction at a time.</b> Plan is granted only if every earlier transaction was aborted, and to one sender.
+ *       Nothing is sent to a shard before that, and all that is sent bears the transaction's number, which is never used again.
+ *   <li><b>A staged transaction takes effect in Decide.</b> Until then its rows are invisible, and anybody may abort it. Each row has
  *       passed every check that could refuse it, and keeps other writers from its key, so from then on nothing can fail. Whoever
- *       meets a row asks {@link #stateOf}, and applies it first if the round is committed. So no read can miss it.
- *   <li><b>Finish follows the last apply.</b> A row of a round that home no longer knows is therefore one that was aborted, or a
+ *       meets a row asks {@link #stateOf}, and applies it first if the transaction is committed. So no read can miss it.
+ *   <li><b>Finish follows the last apply.</b> A row of a transaction that home no longer knows is therefore one that was aborted, or a
  *       late copy of one that was applied, and may be dropped. Until Finish, each shard remembers what it has applied.
- *   <li><b>A direct round takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
+ *   <li><b>A direct transaction takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
  *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it. An append that has a place
- *       in its key's line always decides its round in this way, and so may the least of a few outputs. The other keys are staged first, and applied before Finish.
- *   <li><b>The outcome of a round of one key is fixed by its write,</b> so its client need not wait for Finish. See {@link EarlyAnswers}.
- *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a round may have
+ *       in its key's line always decides its transaction in this way, and so may the least of a few outputs. The other keys are staged first, and applied before Finish.
+ *   <li><b>The outcome of a transaction of one key is fixed by its write,</b> so its client need not wait for Finish. See {@link EarlyAnswers}.
+ *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a transaction may have
  *       taken effect, and a repeat finds the entry ended. Every failure is an End without changes, so it has written nothing.
- *   <li><b>The mark</b> is the lowest unfinished sequence number. Every round below it is over, so shards forget those rounds and
+ *   <li><b>The mark</b> is the lowest unfinished sequence number. Every transaction below it is over, so shards forget those transactions and
  *       refuse them. Sequence numbers are never reused, not even when an id is.
  * </ol>
  *
@@ -67,26 +67,26 @@ public final class CommitLedger {
     private final LedgerTable.Editor entries;
     private final Table table;
     private final ApplyContext context;
-    private final LedgerFeature feature;
+    private final LedgerHooks feature;
 
-    public CommitLedger(Table table, ApplyContext context, LedgerFeature feature) {
+    public CommitLedger(Table table, ApplyContext context, LedgerHooks feature) {
         this.feature = feature;
         entries = new LedgerTable.Editor(table);
         this.table = table;
         this.context = context;
     }
 
-    static RoundHomes.State stateOf(Optional<Entry> unfinished, int round) {
+    static TransactionDecider.State stateOf(Optional<Entry> unfinished, int transaction) {
         return unfinished
-                .filter(entry -> isAt(entry, round))
+                .filter(entry -> isAt(entry, transaction))
                 .map(entry -> entry.getRound().getPhase() == Phase.COMMITTED
-                        ? RoundHomes.State.COMMITTED
-                        : RoundHomes.State.OPEN)
-                .orElse(RoundHomes.State.OVER);
+                        ? TransactionDecider.State.COMMITTED
+                        : TransactionDecider.State.OPEN)
+                .orElse(TransactionDecider.State.OVER);
     }
 
-    /** Whether its round has taken effect, or may have. Only an answer from the round's shards can then end it. */
-    static boolean isBound(Entry entry) {
+    /** Whether its transaction has taken effect, or may have. Only an answer from the transaction's shards can then end it. */
+    public static boolean isBound(Entry entry) {
         return entry.hasRound() && entry.getRound().getPhase() != Phase.OPEN;
     }
 
@@ -134,13 +134,13 @@ public final class CommitLedger {
                 .setRound(planned.getRounds() - 1)
                 .setAttempts(planned.getAttempts())
                 .setMark(mark);
-        Optional<ReceiptOrder> receipts = Optional.of(Duration.ofMillis(plan.getReceiptLifeMillis()))
+        Optional<ReceiptRequest> receipts = Optional.of(Duration.ofMillis(plan.getReceiptLifeMillis()))
                 .filter(Duration::isPositive)
-                .map(life -> new ReceiptOrder(RevivalLedger.labelOf(planned), life));
+                .map(life -> new ReceiptRequest(RevivalLedger.labelOf(planned), life));
         receipts.ifPresent(order -> verdict.setReceiptLabel(order.label()));
         if (!plan.getChange().isEmpty() && planned.getRound().getPhase() != Phase.COMMITTED) {
             verdict.setStoreAnswer(
-                    HomeShardChanges.stage(lastRoundOf(planned), mark, plan.getChange(), receipts, table, context)
+                    HomeShardChanges.stage(lastTransactionOf(planned), mark, plan.getChange(), receipts, table, context)
                             .encoded());
         }
         return verdict.build();
@@ -156,7 +156,7 @@ public final class CommitLedger {
             return DENIED;
         }
         Verdict.Builder verdict = Verdict.newBuilder().setGranted(true);
-        HomeShardChanges.apply(lastRoundOf(entry), namesOf(entry.getRound()), table, context)
+        HomeShardChanges.apply(lastTransactionOf(entry), namesOf(entry.getRound()), table, context)
                 .forEach((name, written) -> verdict.addAppliedBuilder()
                         .setKey(name.toString())
                         .setVersion(written.version())
@@ -180,8 +180,8 @@ public final class CommitLedger {
         return Verdict.newBuilder().setGranted(true).build();
     }
 
-    Verdict noteUnanswered(Entry entry, int round) {
-        if (isAt(entry, round)) {
+    Verdict noteUnanswered(Entry entry, int transaction) {
+        if (isAt(entry, transaction)) {
             entries.update(
                     entry.toBuilder().setRound(entry.getRound().toBuilder().clearIsAnsweredAtWrite()));
         }
@@ -192,30 +192,34 @@ public final class CommitLedger {
         if (!isAt(entry, finish.getRound()) || !isBound(entry)) {
             return DENIED;
         }
-        CommitRound round = entry.getRound();
-        List<AppliedWrite> writes = IntStream.range(0, round.getKeysCount())
+        CommitRound transaction = entry.getRound();
+        List<AppliedWrite> writes = IntStream.range(0, transaction.getKeysCount())
                 .boxed()
-                .flatMap(i -> reported(round.getKeys(i), finish.getVersions(i), finish.getSizes(i)))
+                .flatMap(i -> reported(transaction.getKeys(i), finish.getVersions(i), finish.getSizes(i)))
                 .toList();
-        long due = round.getKeysList().stream()
+        long due = transaction.getKeysList().stream()
                 .filter(key -> key.getReport() != PlannedKey.Report.NOTHING)
                 .count();
         boolean isSuccess = writes.size() == due || table.isCommandFromV40OrEarlier();
         return conclude(
-                entry, isSuccess ? round.getEnding() : LostWriteAudit.withWritesLost(round.getEnding()), writes);
+                entry,
+                isSuccess ? transaction.getEnding() : RevivalLedger.withWritesLost(transaction.getEnding()),
+                writes);
     }
 
-    static Round lastRoundOf(Entry entry) {
-        Round round = InvocationNumber.of(entry).round(entry.getRounds() - 1, entry.getRequest());
-        return entry.getRound().getPhase() == Phase.DIRECT ? round.decidedBy(decidingKeyOf(entry.getRound())) : round;
+    static Transaction lastTransactionOf(Entry entry) {
+        Transaction transaction = InvocationNumber.of(entry).transaction(entry.getRounds() - 1, entry.getRequest());
+        return entry.getRound().getPhase() == Phase.DIRECT
+                ? transaction.decidedBy(decidingKeyOf(entry.getRound()))
+                : transaction;
     }
 
     static ObjectName decidingKeyOf(CommitRound direct) {
         return ObjectName.ofStored(direct.getKeys(direct.getDecidingKey()).getName());
     }
 
-    static List<ObjectName> namesOf(CommitRound round) {
-        return round.getKeysList().stream()
+    static List<ObjectName> namesOf(CommitRound transaction) {
+        return transaction.getKeysList().stream()
                 .map(key -> ObjectName.ofStored(key.getName()))
                 .toList();
     }
@@ -236,11 +240,11 @@ public final class CommitLedger {
         return Verdict.newBuilder().setGranted(true).setEntry(ended).build();
     }
 
-    private static boolean isAt(Entry entry, int round) {
-        return entry.hasRound() && entry.getRounds() - 1 == round;
+    private static boolean isAt(Entry entry, int transaction) {
+        return entry.hasRound() && entry.getRounds() - 1 == transaction;
     }
 
-    private static boolean isAt(Entry entry, int round, Phase phase) {
-        return isAt(entry, round) && entry.getRound().getPhase() == phase;
+    private static boolean isAt(Entry entry, int transaction, Phase phase) {
+        return isAt(entry, transaction) && entry.getRound().getPhase() == phase;
     }
 }

@@ -16,9 +16,9 @@ import java.util.Optional;
  * Lets a call that writes one key away from its home be answered after two log entries: the plan, and the write. Its Finish
  * shares home's next entry.
  *
- * <p><b>Why that is safe.</b> The plan holds the ending, and once the write is made home can only finish the round. So the coordinator
+ * <p><b>Why that is safe.</b> The plan holds the ending, and once the write is made home can only finish the transaction. So the coordinator
  * knows the record that home will have. Until home has it, nobody must be told that the call is pending. The plan therefore marks its
- * round, and whoever finds such a round waits for it to end. A coordinator whose write gets no answer removes the mark.
+ * transaction, and whoever finds such a transaction waits for it to end. A coordinator whose write gets no answer removes the mark.
  */
 public record EarlyAnswers(HomeClient homes, MonotonicClock clock) {
     /** About the time of one log entry. */
@@ -26,21 +26,25 @@ public record EarlyAnswers(HomeClient homes, MonotonicClock clock) {
 
     /** What Finish will record, as far as a client sees it. */
     public static Entry outcomeOf(
-            InvocationNumber number, Request request, Verdict plan, CommitRound round, WriteResult.Written write) {
+            InvocationNumber number,
+            Request request,
+            Verdict plan,
+            CommitRound transaction,
+            WriteResult.Written write) {
         return Entry.newBuilder()
                 .setSeries(number.series())
                 .setSequence(number.sequence())
                 .setRequest(request.toBuilder().clearArguments())
                 .setAttempts(plan.getAttempts())
-                .setEnding(round.getEnding())
-                .addAllWrites(CommitLedger.reported(round.getKeys(0), write.version(), write.size())
+                .setEnding(transaction.getEnding())
+                .addAllWrites(CommitLedger.reported(transaction.getKeys(0), write.version(), write.size())
                         .toList())
                 .build();
     }
 
-    /** For the round's coordinator, which must then never answer. */
-    public void renounce(InvocationNumber number, int round) throws HomeUnreachable {
-        var _ = homes.propose(number, Command.newBuilder().setUnansweredRound(round));
+    /** For the transaction's coordinator, which must then never answer. */
+    public void renounce(InvocationNumber number, int transaction) throws HomeUnreachable {
+        var _ = homes.propose(number, Command.newBuilder().setUnansweredRound(transaction));
     }
 
     /** The entry as it may be shown to anybody but the client whose send was accepted. */

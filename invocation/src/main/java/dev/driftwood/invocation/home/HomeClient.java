@@ -28,8 +28,8 @@ import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.OtherShardSilent;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.Transaction;
+import dev.driftwood.store.commit.TransactionDecider;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -129,7 +129,7 @@ public final class HomeClient {
 
     /** For a step at these keys' shards. It comes sooner than {@code latest} only if they are silent for longer than {@code patience}. */
     public Deadline stepDeadline(Collection<KeyHash> keys, Duration patience, Deadline latest) {
-        return StepClock.deadline(latest, patience, () -> commandTime(keys));
+        return CommitStepTimeout.deadline(latest, patience, () -> commandTime(keys));
     }
 
     /** The same for a step that somebody has to take, however late it is. */
@@ -313,47 +313,48 @@ public final class HomeClient {
         return commit(number, command, stepDeadline(List.of(number.home())));
     }
 
-    /** Granted if the round is committed. */
-    public Verdict decide(Round round, Ending ending) throws HomeUnreachable {
-        var decide = Command.Decide.newBuilder().setRound(round.number()).setEnding(ending);
-        return propose(numberOf(round), Command.newBuilder().setDecide(decide));
+    /** Granted if the transaction is committed. */
+    public Verdict decide(Transaction transaction, Ending ending) throws HomeUnreachable {
+        var decide = Command.Decide.newBuilder().setRound(transaction.number()).setEnding(ending);
+        return propose(numberOf(transaction), Command.newBuilder().setDecide(decide));
     }
 
-    /** @param isBarred must be set for a direct round, and only on the word of its key's shard */
-    public Verdict abort(Round round, boolean isBarred, Optional<ObjectName> contested) throws HomeUnreachable {
-        var abort = Command.Abort.newBuilder().setRound(round.number()).setIsBarred(isBarred);
+    /** @param isBarred must be set for a direct transaction, and only on the word of its key's shard */
+    public Verdict abort(Transaction transaction, boolean isBarred, Optional<ObjectName> contested)
+            throws HomeUnreachable {
+        var abort = Command.Abort.newBuilder().setRound(transaction.number()).setIsBarred(isBarred);
         contested.ifPresent(name -> abort.setContestedKey(name.toString()));
-        return propose(numberOf(round), Command.newBuilder().setAbort(abort));
+        return propose(numberOf(transaction), Command.newBuilder().setAbort(abort));
     }
 
-    Verdict abortIfOpen(Round round, Deadline deadline) throws HomeUnreachable {
-        var abort = Command.Abort.newBuilder().setRound(round.number());
-        return commit(numberOf(round), Command.newBuilder().setAbort(abort), deadline);
+    Verdict abortIfOpen(Transaction transaction, Deadline deadline) throws HomeUnreachable {
+        var abort = Command.Abort.newBuilder().setRound(transaction.number());
+        return commit(numberOf(transaction), Command.newBuilder().setAbort(abort), deadline);
     }
 
-    RoundHomes.State stateOf(Round round, Deadline deadline) throws HomeUnreachable {
+    TransactionDecider.State stateOf(Transaction transaction, Deadline deadline) throws HomeUnreachable {
         try {
-            return RoundHomes.State.valueOf(
-                    groups.query(round.home(), HomeMachine.ID, HomeMachine.queryFor(round), deadline)
+            return TransactionDecider.State.valueOf(
+                    groups.query(transaction.home(), HomeMachine.ID, HomeMachine.queryFor(transaction), deadline)
                             .toStringUtf8());
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }
     }
 
-    /** Call it only once the round has been applied to every one of its keys. */
-    public Verdict finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
+    /** Call it only once the transaction has been applied to every one of its keys. */
+    public Verdict finish(Transaction transaction, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
             throws HomeUnreachable {
-        return propose(numberOf(round), finishing(round, planned, writes));
+        return propose(numberOf(transaction), finishing(transaction, planned, writes));
     }
 
-    /** The same, in home's next entry. If that fails, home finishes the round itself. */
-    public void finishAlong(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) {
-        Command finish =
-                addressed(numberOf(round), finishing(round, planned, writes)).build();
+    /** The same, in home's next entry. If that fails, home finishes the transaction itself. */
+    public void finishAlong(Transaction transaction, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) {
+        Command finish = addressed(numberOf(transaction), finishing(transaction, planned, writes))
+                .build();
         try {
             var _ = groups.proposeAlong(
-                    round.home(), HomeMachine.ID, finish.toByteString(), Deadline.after(clock, CALL_PATIENCE));
+                    transaction.home(), HomeMachine.ID, finish.toByteString(), Deadline.after(clock, CALL_PATIENCE));
         } catch (NotApplied | OutcomeUnknown _) {
             // It notices that the attempt is quiet.
         }
@@ -365,8 +366,8 @@ public final class HomeClient {
     }
 
     private static Command.Builder finishing(
-            Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) {
-        var finish = Command.Finish.newBuilder().setRound(round.number());
+            Transaction transaction, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) {
+        var finish = Command.Finish.newBuilder().setRound(transaction.number());
         for (ObjectName name : CommitLedger.namesOf(planned)) {
             WriteResult.Written written = writes.getOrDefault(name, new WriteResult.Written(0, 0, ""));
             finish.addVersions(written.version()).addSizes(written.size());
@@ -378,17 +379,17 @@ public final class HomeClient {
         return propose(number, Command.newBuilder().setEnd(failure));
     }
 
-    Verdict noteLostWrites(InvocationNumber number, Command.LostWrites.Builder loss) throws HomeUnreachable {
+    public Verdict noteLostWrites(InvocationNumber number, Command.LostWrites.Builder loss) throws HomeUnreachable {
         return propose(number, Command.newBuilder().setLostWrites(loss));
     }
 
-    void restore(Command.Restore restore) throws HomeUnreachable {
+    public void restore(Command.Restore restore) throws HomeUnreachable {
         KeyHash home = InvocationNumber.of(LedgerTable.parse(Entry.parser(), restore.getLabel()))
                 .home();
         var _ = commit(home, Command.newBuilder().setRestore(restore));
     }
 
-    void endSurvey(ShardId home, int revival, Optional<Command.MissingReceipts> missing) throws HomeUnreachable {
+    public void endSurvey(ShardId home, int revival, Optional<Command.MissingReceipts> missing) throws HomeUnreachable {
         Command.Builder end = Command.newBuilder().setEndSurvey(revival);
         missing.ifPresent(end::setMissingReceipts);
         boolean hasMore = true;
@@ -397,7 +398,7 @@ public final class HomeClient {
         }
     }
 
-    void noteAudit(ShardId home, long revivals) throws HomeUnreachable {
+    public void noteAudit(ShardId home, long revivals) throws HomeUnreachable {
         var _ = commit(home, Command.newBuilder().setAuditedRevivals(revivals));
     }
 
@@ -405,15 +406,14 @@ public final class HomeClient {
     public boolean isAudited(ShardId home, ClusterMap map, Deadline deadline) {
         try {
             ByteString counters = groups.query(home, HomeMachine.ID, HomeMachine.COUNTERS, deadline);
-            return LedgerTable.parse(Counters.parser(), counters).getAuditedRevivals()
-                    >= LostWriteAudit.revivalsIn(map);
+            return LedgerTable.parse(Counters.parser(), counters).getAuditedRevivals() >= RevivalLedger.revivalsIn(map);
         } catch (NotApplied _) {
             return false;
         }
     }
 
-    private static InvocationNumber numberOf(Round round) {
-        return new InvocationNumber(round.home(), round.series(), round.sequence());
+    private static InvocationNumber numberOf(Transaction transaction) {
+        return new InvocationNumber(transaction.home(), transaction.series(), transaction.sequence());
     }
 
     public static Blocked blockedAt(ObjectName name) {
@@ -432,7 +432,7 @@ public final class HomeClient {
                         .build());
     }
 
-    /** Granted unless the invocation has ended, or has a round that may have taken effect. */
+    /** Granted unless the invocation has ended, or has a transaction that may have taken effect. */
     public Verdict retry(InvocationNumber number, int attempt, int excused, Instant bootedAt) throws HomeUnreachable {
         var retry = Command.Retry.newBuilder()
                 .setSequence(number.sequence())

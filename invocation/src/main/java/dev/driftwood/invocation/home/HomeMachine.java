@@ -12,9 +12,9 @@ import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.shard.HomeShardChanges;
-import dev.driftwood.store.shard.KeyWriter;
+import dev.driftwood.store.shard.ObjectWritingMachine;
 import dev.driftwood.store.wire.Write;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,12 +27,12 @@ import java.util.Optional;
  *   id                                        its entry
  *   0xfb                                      the Counters
  *   0xfc | FailureQuery                       a page of the failed invocations
- *   0xfd | series:8 | sequence:8 | round:4    the name of that round's state
+ *   0xfd | series:8 | sequence:8 | transaction:4    the name of that transaction's state
  *   0xfe | bytes:4 | id                       its entry, or only its size if that is more
  *   0xff                                      the modules in use
  * </pre>
  */
-public class HomeMachine implements ReplicatedMachine, KeyWriter {
+public class HomeMachine implements ReplicatedMachine, ObjectWritingMachine {
     public static final MachineId ID = new MachineId(3);
     static final ByteString COUNTERS = ByteString.fromHex("fb");
     public static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
@@ -42,9 +42,9 @@ public class HomeMachine implements ReplicatedMachine, KeyWriter {
     private static final byte LIMITED = (byte) 0xfe;
     private static final int LIMIT_BYTES = 1 + Integer.BYTES;
 
-    private final LedgerFeature.Factory features;
+    private final LedgerHooks.Factory features;
 
-    public HomeMachine(LedgerFeature.Factory features) {
+    public HomeMachine(LedgerHooks.Factory features) {
         this.features = features;
     }
 
@@ -106,12 +106,12 @@ public class HomeMachine implements ReplicatedMachine, KeyWriter {
         return ByteString.copyFrom(limit.flip()).concat(ByteString.copyFromUtf8(id));
     }
 
-    static ByteString queryFor(Round round) {
+    static ByteString queryFor(Transaction transaction) {
         return ByteString.copyFrom(ByteBuffer.allocate(ROUND_BYTES)
                 .put(ROUND)
-                .putLong(round.series())
-                .putLong(round.sequence())
-                .putInt(round.number())
+                .putLong(transaction.series())
+                .putLong(transaction.sequence())
+                .putInt(transaction.number())
                 .flip());
     }
 
@@ -133,12 +133,13 @@ public class HomeMachine implements ReplicatedMachine, KeyWriter {
         } else if (query.startsWith(FailureIndex.QUERY)) {
             return FailureIndex.search(state, query, context.range()).toByteString();
         } else if (!query.isEmpty() && query.byteAt(0) == ROUND) {
-            ByteBuffer round = query.substring(1).asReadOnlyByteBuffer();
-            long series = round.getLong();
-            Optional<Entry> entry =
-                    new LedgerTable(state).unfinished(round.getLong()).filter(found -> found.getSeries() == series);
+            ByteBuffer transaction = query.substring(1).asReadOnlyByteBuffer();
+            long series = transaction.getLong();
+            Optional<Entry> entry = new LedgerTable(state)
+                    .unfinished(transaction.getLong())
+                    .filter(found -> found.getSeries() == series);
             return ByteString.copyFromUtf8(
-                    CommitLedger.stateOf(entry, round.getInt()).name());
+                    CommitLedger.stateOf(entry, transaction.getInt()).name());
         }
         boolean isLimited = !query.isEmpty() && query.byteAt(0) == LIMITED;
         int mostBytes = isLimited ? query.substring(1).asReadOnlyByteBuffer().getInt() : Integer.MAX_VALUE;

@@ -28,7 +28,7 @@ public record InvocationDeadline(Deadline moment) {
     /** How long a shard may be silent before a caller stops waiting for it. It outlasts an election. */
     public static final Duration CALL_PATIENCE = PROMISED_ANSWER.dividedBy(5);
 
-    /** The shortest round has this many commands. So has the longest, from the one that decides it. */
+    /** The shortest transaction has this many commands. So has the longest, from the one that decides it. */
     public static final int COMMANDS_OF_A_ROUND = 3;
 
     public static InvocationDeadline after(MonotonicClock clock, Duration timeLeft) {

@@ -23,7 +23,7 @@ import java.util.function.Function;
  *       that period or a later one. Once home has dropped any such entry, it takes no new id with that stamp. A stamp that is
  *       merely old costs a second command: see {@link PendingSubmission}.
  *   <li><b>A first step</b> that shares its command with the acceptance is judged as if it had come right after it.
- *   <li><b>A split</b> gives each entry, with its round and its number, to the half that has its id. Each half then
+ *   <li><b>A split</b> gives each entry, with its transaction and its number, to the half that has its id. Each half then
  *       begins a new series, and its mark speaks for that series alone. The old one has unfinished invocations in both
  *       halves, so its mark never rises again, and shards keep its last few results for good.
  * </ol>
@@ -42,23 +42,23 @@ final class InvocationLedger {
 
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
-    private final LedgerFeature feature;
+    private final LedgerHooks feature;
     private final EarlyRuns earlyRuns;
     private final CommitLedger commits;
     private final RevivalLedger revivals;
-    private final OlderFailures olderFailures;
+    private final FailureIndexBackfill olderFailures;
 
-    InvocationLedger(Table table, ApplyContext context, LedgerFeature.Factory features) {
+    InvocationLedger(Table table, ApplyContext context, LedgerHooks.Factory features) {
         this.context = context;
         entries = new LedgerTable.Editor(table);
         feature = features.in(table, context);
         earlyRuns = new EarlyRuns(table);
         commits = new CommitLedger(table, context, feature);
         revivals = new RevivalLedger(table, context, feature);
-        olderFailures = new OlderFailures(table);
+        olderFailures = new FailureIndexBackfill(table);
     }
 
-    /** Any command may be repeated, however late. At worst that aborts a round, or moves the moment at which home gives up. */
+    /** Any command may be repeated, however late. At worst that aborts a transaction, or moves the moment at which home gives up. */
     Verdict apply(Command command) {
         if (entries.hasLostAddresseeOf(command, context)) {
             return DENIED;

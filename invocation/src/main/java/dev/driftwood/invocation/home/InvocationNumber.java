@@ -6,7 +6,7 @@ import dev.driftwood.invocation.wire.WireNumber;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 
 /**
  * Names an accepted invocation for ever. Its id does not, since a client may use an id again once it has expired.
@@ -35,7 +35,7 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
     }
 
     /** Every series that a home began before the revival which led to this epoch is lower. */
-    static long firstSeriesSince(RecoveryEpoch epoch) {
+    public static long firstSeriesSince(RecoveryEpoch epoch) {
         return (long) epoch.atRevival().number() << (SPLITS_BITS + SHARD_BITS);
     }
 
@@ -51,9 +51,9 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
                 .build();
     }
 
-    /** @param request its own. Of two rounds that meet, that of the later request gives way */
-    public Round round(int number, Request request) {
-        return new Round(home, series, sequence, number, rankMillisOf(request));
+    /** @param request its own. Of two transactions that meet, that of the later request gives way */
+    public Transaction transaction(int number, Request request) {
+        return new Transaction(home, series, sequence, number, rankMillisOf(request));
     }
 
     /** When it was sent, by a clock that all gateways share. */

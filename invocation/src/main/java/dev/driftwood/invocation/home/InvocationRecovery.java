@@ -68,7 +68,7 @@ public final class InvocationRecovery {
     /** What recovery needs of its node, for all the homes there. */
     public record Surroundings(
             HomeClient homes,
-            RoundRecovery rounds,
+            TransactionRecovery transactions,
             FormerInvocations v37,
             ShardCircuitBreaker breaker,
             Runner runner,
@@ -293,7 +293,7 @@ public final class InvocationRecovery {
 
     /** The command that expires records does that too, and need not wait for a period to end. */
     private void indexOlderFailures(Counters counters) {
-        if (OlderFailures.mayBeLeft(counters) && !isIndexing) {
+        if (FailureIndexBackfill.mayBeLeft(counters) && !isIndexing) {
             isIndexing = true;
             spawn(() -> expire(counters.getPeriod()), () -> isIndexing = false);
         }

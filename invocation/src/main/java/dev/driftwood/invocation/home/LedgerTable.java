@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.home;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.invocation.failure.FailureIndex;
 import dev.driftwood.invocation.wire.AppliedWrite;
@@ -10,8 +9,8 @@ import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
@@ -53,7 +52,7 @@ public class LedgerTable {
 
     private final TableView view;
 
-    LedgerTable(TableView view) {
+    public LedgerTable(TableView view) {
         this.view = view;
     }
 
@@ -87,7 +86,7 @@ public class LedgerTable {
                 : Stream.concat(scan(V37_SUSPENDED, counters.getMark(), counters.getNextSequence()), active);
     }
 
-    /** Whether an unfinished entry had begun to write, or to fail, under format V37. It takes part in no round. */
+    /** Whether an unfinished entry had begun to write, or to fail, under format V37. It takes part in no transaction. */
     static boolean isFromV37(Entry entry) {
         return entry.getV37Intents() > 0 || entry.hasV37Closing() || entry.hasV37Suspension();
     }
@@ -109,7 +108,7 @@ public class LedgerTable {
     }
 
     /** Whether it has been revived, and has yet to learn what it has lost. See {@link RevivalLedger}. */
-    boolean awaitsSurvey(ApplyContext context) {
+    public boolean awaitsSurvey(ApplyContext context) {
         int revival = RecoveryEpoch.of(context.index()).revival();
         return revival > 0 && counters().getSurveyedRevival() < revival;
     }
@@ -121,7 +120,7 @@ public class LedgerTable {
     }
 
     /** The least sequence number whose ending a revival may have lost. */
-    long surveyFloor() {
+    public long surveyFloor() {
         Counters counters = counters();
         return counters.hasSurveyFloor() ? counters.getSurveyFloor() : counters.getMark();
     }
@@ -159,9 +158,12 @@ public class LedgerTable {
             Counters counters = counters();
             long sequence = counters.getNextSequence();
             Counters.Builder next = counters.toBuilder().setNextSequence(sequence + 1);
-            save(table.isCommandFromV44OrEarlier() ? next : next.setIndexedFrom(OlderFailures.indexedFrom(counters)));
+            save(
+                    table.isCommandFromV40OrEarlier()
+                            ? next
+                            : next.setIndexedFrom(FailureIndexBackfill.indexedFrom(counters)));
             table.put(nameKey(entry.getRequest().getId()), number(sequence));
-            return update(entry.setSequence(sequence).setAfterV44(!table.isCommandFromV44OrEarlier()));
+            return update(entry.setSequence(sequence).setAfterV40(!table.isCommandFromV40OrEarlier()));
         }
 
         public Entry update(Entry.Builder unfinished) {
@@ -370,11 +372,7 @@ public class LedgerTable {
 
     /** For bytes that a node of this cluster wrote, and that a checksum has vouched for. */
     public static <T> T parse(Parser<T> parser, ByteString bytes) {
-        try {
-            return SharedBytes.parse(parser, bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("an invocation's record is malformed", e);
-        }
+        return Messages.parseInPlace(parser, bytes);
     }
 
     static ByteString accountKey(String account) {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * What the leader of a home does about one unfinished invocation.
  *
  * <ul>
- *   <li>When an attempt goes quiet, it finishes the attempt's round if that has taken effect, and otherwise starts another attempt.
+ *   <li>When an attempt goes quiet, it finishes the attempt's transaction if that has taken effect, and otherwise starts another attempt.
  *   <li>It gives up when the attempts run out, or when the {@link InvocationDeadline} leaves only the time that this takes.
  *   <li>While a shard that is needed for any of this is silent, it only waits.
  * </ul>
@@ -34,7 +34,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
     /** One counts the attempt, and at least one ends it. The attempt itself finds out whether it has the time for more. */
     private static final int COMMANDS_OF_A_RETRY = 2;
 
-    /** The last round is aborted, and the attempt is counted. */
+    /** The last transaction is aborted, and the attempt is counted. */
     private static final int COMMANDS_OF_ANOTHER_ROUND = 2 + InvocationDeadline.COMMANDS_OF_A_ROUND;
 
     /** Operators search a node's log for one name, whichever part of recovery speaks. */
@@ -50,7 +50,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         if (needed.contains(Status.DOWN)
                 && invocation.isBound()
                 && invocation.blocked().isEmpty()) {
-            return Optional.of(() -> node.rounds().noteBlocked(invocation, node.breaker()::isOpen));
+            return Optional.of(() -> node.transactions().noteBlocked(invocation, node.breaker()::isOpen));
         } else if (needed.contains(Status.DOWN) || needed.contains(Status.UNKNOWN)) {
             return Optional.empty();
         } else if (invocation.isFromV37()) {
@@ -73,7 +73,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         boolean isUnblocked = invocation.blocked().stream()
                 .allMatch(
                         at -> node.breaker().probe(new KeyHash(at.getKeyHash())).commits());
-        var deadline = InvocationDeadline.after(node.rounds().clock(), GIVE_UP_AFTER.minus(liveness.timeUsed()));
+        var deadline = InvocationDeadline.after(node.transactions().clock(), GIVE_UP_AFTER.minus(liveness.timeUsed()));
         if (!deadline.leavesTimeToEndWith(
                 invocation.commandsToEnd(), node.homes().commandTime(invocation.shardsToEnd()))) {
             boolean wasAShardSlow = isStarved || needsSlowDisk(invocation) || liveness.hasHomeStalled();
@@ -139,11 +139,11 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         }
     }
 
-    /** A round that turns out to be barred is aborted only if a retry can follow. Otherwise that command fails the invocation. */
+    /** A transaction that turns out to be barred is aborted only if a retry can follow. Otherwise that command fails the invocation. */
     private void resolve(UnfinishedInvocation invocation, InvocationDeadline deadline, Fault ifLate)
             throws HomeUnreachable {
         announce(
-                node.rounds()
+                node.transactions()
                         .resolve(
                                 invocation,
                                 () -> Optional.of(ifLate)
@@ -152,7 +152,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
     }
 
     private void giveUp(UnfinishedInvocation invocation, Fault fault) throws HomeUnreachable {
-        announce(node.rounds().giveUp(invocation, fault), fault);
+        announce(node.transactions().giveUp(invocation, fault), fault);
     }
 
     private void announce(Optional<Entry> ended, Fault fault) {

@@ -5,6 +5,7 @@ import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -12,6 +13,8 @@ import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.store.outbox.Outbox;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,24 +25,29 @@ import java.util.stream.Stream;
 
 /**
  * The rules by which a revived home learns again what it has lost. To it, an unknown id may have run, and an unfinished invocation may
- * have written. So it accepts no new id and ends no invocation until a {@link RevivedHomeSurvey} has asked every shard.
+ * have written. So it accepts no new id and ends no invocation until a {@code RevivedHomeSurvey} has asked every shard.
  *
  * <h2>Why no id writes twice</h2>
  *
  * <ol>
  *   <li>A write that shared a command with its ending is lost or kept with that ending. Every other write has left a receipt in its
  *       key's shard, which is lost or kept with the write, and lasts as long as a record.
- *   <li>The survey stops all rounds from before the revival, and then finds all of their receipts from the home's mark on.
+ *   <li>The survey stops all transactions from before the revival, and then finds all of their receipts from the home's mark on.
  *   <li>An invocation that has a receipt gets an ended entry, which resends are shown. Of any other no write is left, so it may run.
  *   <li>Receipts that have expired, and those that an earlier release did not make, are known to be missing. An unfinished invocation
  *       then says that it may have written.
  * </ol>
  *
- * {@code LostDeliveries} has the rules for a trigger's invocations.
+ * {@code LostDeliveryGuard} has the rules for a trigger's invocations.
  */
 public final class RevivalLedger {
+    static final Fault FAULT = Fault.newBuilder()
+            .setCode(Outbox.WRITES_LOST)
+            .setMessage("It had succeeded, but a revival has lost some of its writes. Those that are listed are left.")
+            .build();
+
     public static final Ending UNKNOWN_WRITES = Ending.newBuilder()
-            .setFault(LostWriteAudit.FAULT.toBuilder()
+            .setFault(FAULT.toBuilder()
                     .setMayHaveUnlistedWrites(true)
                     .setMessage(
                             "A revival has lost its outcome, if it had one, and receipts from that time are missing."
@@ -50,9 +58,9 @@ public final class RevivalLedger {
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
     private final CommitLedger commits;
-    private final LedgerFeature feature;
+    private final LedgerHooks feature;
 
-    RevivalLedger(Table table, ApplyContext context, LedgerFeature feature) {
+    RevivalLedger(Table table, ApplyContext context, LedgerHooks feature) {
         this.feature = feature;
         this.table = table;
         this.context = context;
@@ -60,7 +68,20 @@ public final class RevivalLedger {
         commits = new CommitLedger(table, context, feature);
     }
 
-    /** For the receipts of the entry's round. It is kept for each write, so it has only what a record cannot do without. */
+    static Ending withWritesLost(Ending ending) {
+        return ending.getFault().getMayHaveUnlistedWrites()
+                ? ending
+                : ending.toBuilder().clearResult().setFault(FAULT).build();
+    }
+
+    /** Rises with every revival. */
+    public static long revivalsIn(ClusterMap map) {
+        return map.groups().stream()
+                .mapToLong(group -> RecoveryEpoch.of(group.votersIndex()).revival())
+                .sum();
+    }
+
+    /** For the receipts of the entry's transaction. It is kept for each write, so it has only what a record cannot do without. */
     static ByteString labelOf(Entry planned) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
@@ -91,7 +112,7 @@ public final class RevivalLedger {
         return request.hasStep() ? InvocationIds.ofStep(step.getWorkflow(), InvocationIds.START) : request.getId();
     }
 
-    /** Whether the command has to wait for the survey. An open round may be aborted, since the survey waits for its rows. */
+    /** Whether the command has to wait for the survey. An open transaction may be aborted, since the survey waits for its rows. */
     boolean holdsBack(Command command) {
         if (table.isCommandFromV40OrEarlier() || !entries.awaitsSurvey(context)) {
             return false;
@@ -105,7 +126,7 @@ public final class RevivalLedger {
             case END, PLAN, DECIDE, FINISH, RETRY -> true;
             case ABORT -> command.getAbort().getIsBarred();
             // No client can read a record that the survey has made until it ends.
-            case EXPIRE -> !table.isCommandFromV44OrEarlier();
+            case EXPIRE -> true;
             default -> false;
         };
     }
@@ -170,8 +191,8 @@ public final class RevivalLedger {
 
     private boolean mayLackReceipts(Entry unfinished, Command end) {
         Request request = unfinished.getRequest();
-        if (!unfinished.getAfterV44()) {
-            return !table.isCommandFromV44OrEarlier();
+        if (!unfinished.getAfterV40()) {
+            return true;
         }
         return request.hasOrigin()
                 ? end.getMissingReceipts()
@@ -203,11 +224,9 @@ public final class RevivalLedger {
         ended.getWritesList().forEach(write -> left.put(write.getKey(), write));
         loss.getKeysList().forEach(left::remove);
         loss.getMadeAgainList().forEach(write -> left.replace(write.getKey(), write));
-        Ending ending = loss.getKeysCount() == 0 ? ended.getEnding() : LostWriteAudit.withWritesLost(ended.getEnding());
+        Ending ending = loss.getKeysCount() == 0 ? ended.getEnding() : withWritesLost(ended.getEnding());
         Entry amended = entries.amend(ended, ending, List.copyOf(left.values()));
-        if (!table.isCommandFromV44OrEarlier()) {
-            feature.amend(ended, amended);
-        }
+        feature.amend(ended, amended);
         return amended;
     }
 
@@ -235,7 +254,7 @@ public final class RevivalLedger {
                 : "It had succeeded, but a revival has lost its result. Of its " + entry.getWritesMade()
                         + " writes, the " + left.size() + " that are listed are known to be left.";
         return Ending.newBuilder()
-                .setFault(LostWriteAudit.FAULT.toBuilder().setMessage(message))
+                .setFault(FAULT.toBuilder().setMessage(message))
                 .build();
     }
 }

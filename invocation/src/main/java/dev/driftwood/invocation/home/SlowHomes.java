@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
- * Times a home that has turned slow, before this node has it accept a call with a round of several keys. Thread-safe.
+ * Times a home that has turned slow, before this node has it accept a call with a transaction of several keys. Thread-safe.
  *
  * <p>A send is refused if its commit would not fit into its deadline, by the time that commands have lately taken. Holders tell of a
  * slow disk long before the first slow command is answered, and until then every commit would seem to fit. A commit of one
@@ -32,8 +32,9 @@ final class SlowHomes {
     }
 
     void timeBefore(FirstStep first, String id, boolean isSlow, Deadline deadline) throws HomeUnreachable {
-        CommitRound round = first.getPlan().getRound();
-        if (!first.hasPlan() || (round.getPhase() == CommitRound.Phase.DIRECT && round.getKeysCount() == 1)) {
+        CommitRound transaction = first.getPlan().getRound();
+        if (!first.hasPlan()
+                || (transaction.getPhase() == CommitRound.Phase.DIRECT && transaction.getKeysCount() == 1)) {
             return;
         }
         KeyHash home = InvocationIds.homeOf(id);

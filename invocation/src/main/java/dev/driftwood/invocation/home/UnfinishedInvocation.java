@@ -74,7 +74,7 @@ record UnfinishedInvocation(
         return Stream.concat(shardsToEnd().stream(), blocked.stream().map(at -> new KeyHash(at.getKeyHash())));
     }
 
-    /** A round that may have taken effect is first settled or applied. */
+    /** A transaction that may have taken effect is first settled or applied. */
     int commandsToEnd() {
         return isBound ? 2 : 1;
     }

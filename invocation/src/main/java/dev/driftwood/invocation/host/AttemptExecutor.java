@@ -16,9 +16,9 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.InvalidModuleException;
@@ -71,10 +71,11 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     }
 
     /** Returns the send as it was admitted. */
-    public Optional<Request> admit(Request send) {
+    public Optional<Request> admit(Request send, Consumer<Duration> pause) {
         boolean isShared = sharing.covers(send);
         Request request = admission.classify(send, isShared);
-        return Optional.of(request).filter(_ -> admission.admit(request, isShared));
+        return Optional.of(request)
+                .filter(_ -> admission.admit(request, isShared) && admission.confirm(request, pause));
     }
 
     public boolean screensOut(Request send) {
@@ -165,9 +166,9 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     }
 
     /** Takes over an attempt from another node, unless there is no room for it. */
-    boolean receive(Luggage luggage, ByteBuffer continuation) {
+    boolean receive(ShippedAttempt shipped, ByteBuffer continuation) {
         int bytes = continuation.remaining();
-        LocalAttempt visit = visit(Attempt.unpack(luggage, bytes, here));
+        LocalAttempt visit = visit(Attempt.unpack(shipped, bytes, here));
         if (!admission.hasRoom() || !visit.lodger().tryHold(bytes)) {
             return false;
         }
@@ -204,11 +205,11 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     }
 
     private LocalAttempt visit(Attempt attempt) {
-        return visit(attempt, guestMemoryPool.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes));
+        return visit(attempt, guestMemoryPool.newLease(attempt.journey().beganAtNanos(), attempt::heapBytes));
     }
 
     private LocalAttempt visit(Attempt attempt, GuestMemoryLease lodger) {
-        attempt.lodgeWith(lodger);
+        attempt.useMemoryLease(lodger);
         attempt.announceThrough(announce);
         return new LocalAttempt(attempt, lodger);
     }

@@ -9,8 +9,8 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.ExecutionLeg;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.LegForecast;
-import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Receipt;
+import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
@@ -33,13 +33,13 @@ import org.slf4j.LoggerFactory;
 
 /** Sends continuations to other nodes, and receives theirs. A receipt comes at once, before the function resumes. */
 public final class ContinuationShipper implements AttemptShipper {
-    private static final Rpc<Luggage, Receipt> SHIP = Rpc.of(
-                    "attempt.ship", TrafficClass.CONTINUATION, Luggage.parser(), Receipt.parser())
+    private static final Rpc<ShippedAttempt, Receipt> SHIP = Rpc.of(
+                    "attempt.ship", TrafficClass.CONTINUATION, ShippedAttempt.parser(), Receipt.parser())
             .endingWhenLate();
 
     /** A large heap travels with the other bulk, so that small continuations do not wait behind it. */
-    private static final Rpc<Luggage, Receipt> SHIP_BULKY = Rpc.of(
-                    "attempt.ship-bulky", TrafficClass.BULK, Luggage.parser(), Receipt.parser())
+    private static final Rpc<ShippedAttempt, Receipt> SHIP_BULKY = Rpc.of(
+                    "attempt.ship-bulky", TrafficClass.BULK, ShippedAttempt.parser(), Receipt.parser())
             .endingWhenLate();
 
     /** A node like this one has no room to receive more, and could only say so after the whole transfer. */
@@ -82,13 +82,13 @@ public final class ContinuationShipper implements AttemptShipper {
     }
 
     public void deliverTo(AttemptExecutor host) {
-        RpcHandler<RpcPayload<Luggage>, RpcPayload<Receipt>> receive = (parcel, _) -> {
-            Luggage luggage = parcel.message();
+        RpcHandler<RpcPayload<ShippedAttempt>, RpcPayload<Receipt>> receive = (parcel, _) -> {
+            ShippedAttempt shipped = parcel.message();
             var receipt = Receipt.newBuilder()
-                    .setTaken(!transport.isSwamped(transport.self()) && host.receive(luggage, parcel.attachment()))
+                    .setTaken(!transport.isSwamped(transport.self()) && host.receive(shipped, parcel.attachment()))
                     .setQuote(peerLoadTable.quote());
             functionProfiles
-                    .known(luggage.getRequest().getCode().getHash(), ExecutionLeg.unpack(luggage.getLeg()))
+                    .known(shipped.getRequest().getCode().getHash(), ExecutionLeg.unpack(shipped.getLeg()))
                     .ifPresent(
                             leg -> receipt.setExpectedReadBytes(leg.readBytes()).setExpectedCpuNanos(leg.cpuNanos()));
             return RpcPayload.of(receipt.build());
@@ -132,7 +132,7 @@ public final class ContinuationShipper implements AttemptShipper {
         }
     }
 
-    private Receipt send(NodeId node, RpcPayload<Luggage> parcel) throws CallFailed {
+    private Receipt send(NodeId node, RpcPayload<ShippedAttempt> parcel) throws CallFailed {
         int size = parcel.attachment().remaining();
         Deadline deadline = Deadline.after(PATIENCE.plusMillis(size / SLOWEST_BYTES_A_MILLISECOND));
         LinkThroughput link = liveness.linkTo(node);

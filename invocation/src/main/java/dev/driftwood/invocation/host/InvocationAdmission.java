@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Tells the {@link AdmissionController} which flow an invocation belongs to, what it is likely to cost, and when it
@@ -120,6 +121,11 @@ public final class InvocationAdmission {
         }
         controller.noteWaitForCore(cores.waitFor(false));
         return controller.admit(flowOf(request), costOf(request, isShared), SendId.of(request)) || refuse(shortOfShare);
+    }
+
+    /** See {@link AdmissionController#confirm}. */
+    boolean confirm(Request admitted, Consumer<Duration> pause) {
+        return controller.confirm(SendId.of(admitted), pause) || refuse(shortOfShare);
     }
 
     /** Whether it is refused ahead of {@link #admit}. It takes no lock that is held for long. */

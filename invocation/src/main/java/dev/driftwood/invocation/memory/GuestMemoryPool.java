@@ -88,7 +88,7 @@ public final class GuestMemoryPool implements AutoCloseable {
      * @param beganAtNanos when its attempt began, since the older of two leases wins
      * @param ownersBytes what its attempt keeps on the heap, beside the continuation
      */
-    public GuestMemoryLease newLodger(long beganAtNanos, LongSupplier ownersBytes) {
+    public GuestMemoryLease newLease(long beganAtNanos, LongSupplier ownersBytes) {
         return new GuestMemoryLease(this, beganAtNanos, null, ownersBytes);
     }
 

@@ -53,7 +53,7 @@ final class NoticeDispatcher {
     private static final int MAX_UNSETTLED = 128;
 
     private static final class Lane {
-        final PostBudget.Share share = new PostBudget.Share();
+        final NoticePostLimiter.Share share = new NoticePostLimiter.Share();
         int firstsInARow;
     }
 
@@ -75,7 +75,7 @@ final class NoticeDispatcher {
     private final Map<GroupId, NoticeClock> clocks = new HashMap<>();
     private final Cache<Long, Lane> knownLanes =
             Caffeine.newBuilder().maximumSize(4096).executor(Runnable::run).build();
-    private final PostBudget budget;
+    private final NoticePostLimiter budget;
     private int rounds;
 
     NoticeDispatcher(
@@ -91,7 +91,7 @@ final class NoticeDispatcher {
         this.timer = timer;
         this.patience = patience;
         this.tasks = tasks;
-        this.budget = new PostBudget(timer);
+        this.budget = new NoticePostLimiter(timer);
     }
 
     /** Starts what may be started. It never waits. */
@@ -167,7 +167,7 @@ final class NoticeDispatcher {
             sender.post(notice, record);
             return notice;
         });
-        PostBudget.Post post =
+        NoticePostLimiter.Post post =
                 budget.begin(lane.share, NoticeMachine.serverOf(notice.getUrl()), record.getSerializedSize(), sending);
         home.posts++;
         tasks.execute(() -> {

@@ -4,7 +4,7 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TracedHop;
 import dev.driftwood.net.identity.NodeId;
@@ -67,30 +67,30 @@ public final class AttemptTrace {
     /** The size of the continuation that has just arrived, until it has resumed. Otherwise 0. */
     private int arrivedBytes;
 
-    private AttemptTrace(Stop here, String code, Luggage luggage, int arrivedBytes) {
+    private AttemptTrace(Stop here, String code, ShippedAttempt shipped, int arrivedBytes) {
         this.here = here;
         this.code = code;
         this.arrivedBytes = arrivedBytes;
-        trace = new ArrayList<>(luggage.getTraceList());
-        legsBegun = new HashMap<>(luggage.getLegsBegunMap());
+        trace = new ArrayList<>(shipped.getTraceList());
+        legsBegun = new HashMap<>(shipped.getLegsBegunMap());
         legs = legsBegun.values().stream().mapToInt(Integer::intValue).sum();
-        beganAtNanos = here.clock().nanos() - luggage.getElapsedMicros() * 1000;
-        admissionMicros = luggage.getAdmissionMicros();
-        readBytesBefore = luggage.getReadBytesBefore();
-        reportedAtMicros = luggage.getReportedAtMicros();
-        cpuNanos = luggage.getCpuNanos();
-        leg = luggage.hasLeg() ? ExecutionLeg.unpack(luggage.getLeg()) : ExecutionLeg.START;
+        beganAtNanos = here.clock().nanos() - shipped.getElapsedMicros() * 1000;
+        admissionMicros = shipped.getAdmissionMicros();
+        readBytesBefore = shipped.getReadBytesBefore();
+        reportedAtMicros = shipped.getReportedAtMicros();
+        cpuNanos = shipped.getCpuNanos();
+        leg = shipped.hasLeg() ? ExecutionLeg.unpack(shipped.getLeg()) : ExecutionLeg.START;
         hasMovedOnThisLeg = arrivedBytes > 0;
-        stays = luggage.getTask().getStays();
-        isAwaited = luggage.getTask().getIsAwaited();
+        stays = shipped.getTask().getStays();
+        isAwaited = shipped.getTask().getIsAwaited();
     }
 
     public static AttemptTrace begin(Stop here, String code) {
-        return new AttemptTrace(here, code, Luggage.getDefaultInstance(), 0);
+        return new AttemptTrace(here, code, ShippedAttempt.getDefaultInstance(), 0);
     }
 
-    public static AttemptTrace arrive(Stop here, Luggage luggage, int continuationBytes) {
-        return new AttemptTrace(here, luggage.getRequest().getCode().getHash(), luggage, continuationBytes);
+    public static AttemptTrace arrive(Stop here, ShippedAttempt shipped, int continuationBytes) {
+        return new AttemptTrace(here, shipped.getRequest().getCode().getHash(), shipped, continuationBytes);
     }
 
     /**
@@ -99,7 +99,7 @@ public final class AttemptTrace {
      */
     public AttemptTrace branch(TaskOrder order) {
         long now = elapsedMicros();
-        Luggage start = Luggage.newBuilder()
+        ShippedAttempt start = ShippedAttempt.newBuilder()
                 .setTask(order)
                 .setLeg(ExecutionLeg.TASK.pack())
                 .putAllLegsBegun(legsBegun)
@@ -131,8 +131,8 @@ public final class AttemptTrace {
         leg = leg.afterCharging(taskCpuNanos);
     }
 
-    public Luggage.Builder pack() {
-        return Luggage.newBuilder()
+    public ShippedAttempt.Builder pack() {
+        return ShippedAttempt.newBuilder()
                 .addAllTrace(trace)
                 .putAllLegsBegun(legsBegun)
                 .setLeg(leg.pack())

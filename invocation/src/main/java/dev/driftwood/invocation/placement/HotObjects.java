@@ -3,6 +3,7 @@ package dev.driftwood.invocation.placement;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.heat.ObjectHeat;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,13 @@ public record HotObjects(ObjectHeat heat) {
             }
         }
         return hottest;
+    }
+
+    /** Any hot object that the arguments name. This question does not count as demand. */
+    public Optional<String> firstHotIn(String arguments) {
+        return namesIn(arguments).stream()
+                .filter(name -> heat.isHot(KeyHash.of(name)))
+                .findFirst();
     }
 
     private static List<String> namesIn(String arguments) {

@@ -1,8 +1,9 @@
 package dev.driftwood.invocation.placement;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.Messages;
 import java.util.Base64;
 import java.util.Optional;
 
@@ -39,11 +40,8 @@ public record RenditionKey(NodeId owner, long size, String encodedOrder, String 
     }
 
     public RenditionOrder order() {
-        try {
-            return RenditionOrder.parseFrom(Base64.getDecoder().decode(encodedOrder));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a continuation holds a damaged key of a rendition", e);
-        }
+        return Messages.parse(
+                RenditionOrder.parser(), ByteString.copyFrom(Base64.getDecoder().decode(encodedOrder)));
     }
 
     @Override

@@ -101,9 +101,10 @@ public final class Renderer {
 
     /** A function's message may quote what it has read, so only one about its arguments is passed on. */
     private static RenditionException explain(InvocationReply reply) {
-        if (!(reply instanceof InvocationReply.Accepted(InvocationRecord record))) {
+        if (!(reply instanceof InvocationReply.Accepted accepted)) {
             return RenditionException.unavailable("The function could not be started. Try again in a moment.");
         }
+        InvocationRecord record = accepted.record();
         InvocationRecord.Failure failure = record.failure();
         if (failure == null) {
             return RenditionException.unavailable("The invocation " + record.id() + " did not deliver in time.");

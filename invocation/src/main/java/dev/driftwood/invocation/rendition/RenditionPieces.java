@@ -43,7 +43,7 @@ final class RenditionPieces {
 
     private final InvocationService.Cluster cluster;
     private final MonotonicClock clock;
-    private final PieceFetches fetches = new PieceFetches(MAX_FETCHES);
+    private final RenditionFetchCoalescer fetches = new RenditionFetchCoalescer(MAX_FETCHES);
 
     /** So that a viral rendition is not served by its owner alone. They expire, so that the owner still sees it used. */
     private final Cache<PieceKey, RenditionPiece> copies;
@@ -101,7 +101,7 @@ final class RenditionPieces {
 
     private RenditionPiece fetch(RenditionOrder order) throws RenditionException {
         Deadline deadline = Deadline.after(clock, Renderer.LONGEST);
-        boolean isFirst = PieceFetches.isFirst(order);
+        boolean isFirst = RenditionFetchCoalescer.isFirst(order);
         for (NodeId owner : candidatesFor(order)) {
             try {
                 RenditionReply reply =

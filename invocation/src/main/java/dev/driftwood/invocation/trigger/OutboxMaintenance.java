@@ -71,7 +71,7 @@ final class OutboxMaintenance {
                 .anyMatch(backlog -> hasUnbegun(backlog) && !isKnown.test(backlog.getSubscription()));
     }
 
-    /** The events of a walk are left to the {@link WalkDriver}. */
+    /** The events of a walk are left to the {@link BackfillDriver}. */
     private static boolean hasUnbegun(Backlog backlog) {
         return backlog.getShardsBegun() == 0 && backlog.getWaiting() + backlog.getFailed() > 0;
     }

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.trigger;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.TriggerDefinition;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.outbox.EventFilters;
 import dev.driftwood.store.wire.Event;
@@ -50,12 +50,10 @@ public record Trigger(Subscription subscription, TriggerDefinition definition, I
     }
 
     static Trigger of(Entry<Subscription> entry) {
-        try {
-            return new Trigger(
-                    entry.value(), TriggerDefinition.parseFrom(entry.value().getDefinition()), entry.modified());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the trigger " + entry.value().getName() + " is malformed", e);
-        }
+        return new Trigger(
+                entry.value(),
+                Messages.parse(TriggerDefinition.parser(), entry.value().getDefinition()),
+                entry.modified());
     }
 
     public Kind kind() {

@@ -38,7 +38,7 @@ public final class TriggerService implements AutoCloseable {
     private final TriggerInvoker invoker;
     private final TriggerDispatcher dispatcher;
     private final OutboxMaintenance upkeep;
-    private final WalkDriver walks;
+    private final BackfillDriver walks;
     private final TriggerStarter starter;
     private final BacklogGauges gauges;
     private final PeriodicTask rounds = new PeriodicTask("triggers", IDLE_INTERVAL, this::round);
@@ -66,7 +66,7 @@ public final class TriggerService implements AutoCloseable {
         dispatcher = new TriggerDispatcher(invoker, cores, Thread::startVirtualThread, System::nanoTime);
         upkeep = new OutboxMaintenance(
                 outboxes, id -> catalog.lastKnownWithId(id).isPresent(), catalog::list, Thread::startVirtualThread);
-        walks = new WalkDriver(outboxes, catalog::isGoneForGood, Thread::startVirtualThread);
+        walks = new BackfillDriver(outboxes, catalog::isGoneForGood, Thread::startVirtualThread);
         starter = new TriggerStarter(
                 catalog, outboxes, cluster.maps(), cluster.store().listings()::applyCommitted);
         gauges = new BacklogGauges(metrics, InstantSource.system());

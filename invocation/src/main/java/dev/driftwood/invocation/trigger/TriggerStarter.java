@@ -5,9 +5,9 @@ import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
 import dev.driftwood.invocation.wire.TriggerDefinition;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.BackfillScans;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.outbox.Outboxes.Survey;
-import dev.driftwood.store.outbox.Walks;
 import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.OutboxCommand;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Makes triggers and jobs, in the order of steps that {@link Walks} relies on. Methods throw a {@code StoreException} if too little of
+ * Makes triggers and jobs, in the order of steps that {@link BackfillScans} relies on. Methods throw a {@code StoreException} if too little of
  * the cluster can be reached, and may then be repeated.
  */
 public final class TriggerStarter {

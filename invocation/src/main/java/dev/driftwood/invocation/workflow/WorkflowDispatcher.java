@@ -167,7 +167,7 @@ public final class WorkflowDispatcher {
                 .setArguments(
                         member.getCheckpoints() == 0
                                 ? member.getArguments()
-                                : ChildReports.join(rows.childrenOf(member)))
+                                : ChildResultsCodec.join(rows.childrenOf(member)))
                 .setAccount(start.getAccount())
                 .setIsBackground(start.getIsBackground())
                 .setStep(step)

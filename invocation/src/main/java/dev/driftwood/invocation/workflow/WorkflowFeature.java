@@ -74,7 +74,7 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
                 clock.instant(),
                 RandomSeed.random(),
                 step.getIsCancelled(),
-                ChildReports.parse(attempt.request().getArguments()));
+                ChildResultsCodec.parse(attempt.request().getArguments()));
         // The encoded form is let go as soon as it is restored, though the turn may last for seconds.
         var encoded = new ArrayDeque<>(List.of(MemorySegment.ofBuffer(bytes.flip())));
         return Optional.of(() -> {

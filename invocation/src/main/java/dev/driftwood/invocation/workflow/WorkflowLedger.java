@@ -232,9 +232,9 @@ final class WorkflowLedger {
             return;
         }
         WorkflowMember.Builder parent = member(member.getParent()).toBuilder();
-        String report = ChildReports.of(ending.build(), parent.getReportsSize());
-        int bytes =
-                Math.min(parent.getReportsSize() + ChildReports.bytesOf(report), WorkflowLimits.MAX_REPORT_BYTES + 1);
+        String report = ChildResultsCodec.of(ending.build(), parent.getReportsSize());
+        int bytes = Math.min(
+                parent.getReportsSize() + ChildResultsCodec.bytesOf(report), WorkflowLimits.MAX_REPORT_BYTES + 1);
         boolean fits = bytes <= WorkflowLimits.MAX_REPORT_BYTES;
         member.setReport(fits ? report : "").clearEnding();
         if (ending.hasFault()) {
@@ -287,7 +287,7 @@ final class WorkflowLedger {
                 .filter(child -> mayRetry(workflow, child) && !rows.isEntryFull())
                 .forEach(child -> {
                     member.setChildrenLeft(member.getChildrenLeft() + 1)
-                            .setReportsSize(member.getReportsSize() - ChildReports.bytesOf(child.getReport()));
+                            .setReportsSize(member.getReportsSize() - ChildResultsCodec.bytesOf(child.getReport()));
                     workflow.setChildrenEnded(workflow.getChildrenEnded() - 1);
                     retry(child, now);
                 });

@@ -10,11 +10,11 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** What one workflow may use, beside the limits of each step and those of an {@link Effect.Checkpoint}. */
-final class WorkflowLimits {
+public final class WorkflowLimits {
     static final int MAX_STEPS_OF_A_MEMBER = 100_000;
     static final int MAX_CHILDREN = 10_000;
     static final int MAX_DEPTH = 8;
-    static final Duration MAX_AGE = Duration.ofDays(30);
+    public static final Duration MAX_AGE = Duration.ofDays(30);
     static final int MAX_STATE_BYTES = 32 << 20;
 
     /** Of the children of one call, as JSON. They are the arguments of their parent's next step. */

@@ -11,10 +11,10 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.LockAnswer;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +24,8 @@ import java.util.function.Function;
 
 /** Attempts that are not accepted, and have come to a write that needs a turn. */
 public final class AttemptsAtKeys {
-    static final TurnAnswer<KeyState> GRANTED =
-            new TurnAnswer.Granted<>(new KeyState(Optional.empty(), new KeyStamp(0, false, 1)));
+    static final LockAnswer<KeyState> GRANTED =
+            new LockAnswer.Granted<>(new KeyState(Optional.empty(), new KeyStamp(0, false, 1)));
 
     private AttemptsAtKeys() {}
 
@@ -33,8 +33,8 @@ public final class AttemptsAtKeys {
         return of(Request.getDefaultInstance());
     }
 
-    public static KeyTurn firstTurnOf(Attempt attempt) {
-        List<KeyTurn> asked = new ArrayList<>();
+    public static KeyLock firstTurnOf(Attempt attempt) {
+        List<KeyLock> asked = new ArrayList<>();
         ask(attempt, turn -> {
             asked.add(turn);
             return GRANTED;
@@ -61,11 +61,11 @@ public final class AttemptsAtKeys {
         return attempt;
     }
 
-    private static void ask(Attempt attempt, Function<KeyTurn, TurnAnswer<KeyState>> leader) {
+    private static void ask(Attempt attempt, Function<KeyLock, LockAnswer<KeyState>> leader) {
         var objects = (ObjectCalls) Proxy.newProxyInstance(
                 ObjectCalls.class.getClassLoader(),
                 new Class<?>[] {ObjectCalls.class},
-                (_, _, arguments) -> leader.apply((KeyTurn) arguments[1]));
+                (_, _, arguments) -> leader.apply((KeyLock) arguments[1]));
         var write = new Effect.Write("box/key", ByteString.EMPTY, new Condition.Always());
         var store = new StoreEffects(objects, LookUps.breakerOfOneHealthyShard(), new Budget("reads", 1 << 20));
         var _ = attempt.turns().lookUp(write.key(), write, store);

@@ -23,12 +23,12 @@ import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.AppendPosition;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.LockAnswer;
 import dev.driftwood.store.object.ObjectName;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ class OverlaidEffectsTest {
 
     private final AttemptTrace.Stop here = new AttemptTrace.Stop("s0", new FunctionProfiles());
     private final List<String> asked = new ArrayList<>();
-    private final List<TurnAnswer<KeyState>> refusals = new ArrayList<>();
+    private final List<LockAnswer<KeyState>> refusals = new ArrayList<>();
     private final Set<KeyHash> slowKeys = new HashSet<>();
     private long nextVersion = 1;
     private final Budget budget = new Budget("functions", 100 << 20);
@@ -69,12 +69,12 @@ class OverlaidEffectsTest {
                         var absent = new KeyState(Optional.empty(), new KeyStamp(0, false, nextVersion));
                         return switch (method.getName()) {
                             case "joinAppends" ->
-                                new TurnAnswer.Granted<>(new AppendPlace(new KeyStamp(6, true, 7), 60, true));
+                                new LockAnswer.Granted<>(new AppendPosition(new KeyStamp(6, true, 7), 60, true));
                             case "upload" ->
                                 new ContentPiece.Uploaded(
                                         ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size());
                             case "lookUpInTurn" ->
-                                refusals.isEmpty() ? new TurnAnswer.Granted<>(absent) : refusals.removeFirst();
+                                refusals.isEmpty() ? new LockAnswer.Granted<>(absent) : refusals.removeFirst();
                             default -> absent;
                         };
                     }),
@@ -105,8 +105,8 @@ class OverlaidEffectsTest {
     @Test
     void smallWritesArePaidForUntilTheRunIsOverAndTooManyKeepItFromMoving(@TempDir Path folder) throws Exception {
         try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {});
-                GuestMemoryLease lease = pool.newLodger(0, attempt::heapBytes)) {
-            attempt.lodgeWith(lease);
+                GuestMemoryLease lease = pool.newLease(0, attempt::heapBytes)) {
+            attempt.useMemoryLease(lease);
             for (int i = 0; i < 300; i++) {
                 perform(put("box/" + i, 10_000));
             }
@@ -173,7 +173,7 @@ class OverlaidEffectsTest {
     void aRunGivesItsTurnsBackWhileItQueuesAndThenGoesOn() throws Exception {
         perform(told("box/a"));
         asked.clear();
-        refusals.add(new TurnAnswer.Queued<>(false));
+        refusals.add(new LockAnswer.Queued<>(false));
 
         perform(told("box/busy"));
 
@@ -186,7 +186,7 @@ class OverlaidEffectsTest {
     void aRunThatIsNextKeepsItsTurnsAndRenewsThem() throws Exception {
         perform(told("box/a"));
         asked.clear();
-        refusals.add(new TurnAnswer.Queued<>(true));
+        refusals.add(new LockAnswer.Queued<>(true));
 
         perform(told("box/busy"));
 
@@ -197,7 +197,7 @@ class OverlaidEffectsTest {
     void aRunThatQueuesForLongSaysSoAndKeepsWhatItHasComputed() throws Exception {
         List<String> longWaits = new ArrayList<>();
         attempt.reportLongWaitsTo(longWaits::add);
-        refusals.addAll(Collections.nCopies(45, new TurnAnswer.Queued<>(false)));
+        refusals.addAll(Collections.nCopies(45, new LockAnswer.Queued<>(false)));
 
         perform(told("box/busy"));
 
@@ -208,7 +208,7 @@ class OverlaidEffectsTest {
     @Test
     void aRunWhoseKeyChangedWhileItQueuedIsRunAgainAndTakesAllItsTurnsAtOnce() throws Exception {
         perform(told("box/a"));
-        refusals.add(new TurnAnswer.Queued<>(false));
+        refusals.add(new LockAnswer.Queued<>(false));
         nextVersion++;
 
         assertThatThrownBy(() -> perform(told("box/busy"))).isInstanceOf(RerunException.class);
@@ -293,7 +293,7 @@ class OverlaidEffectsTest {
     void aRunTakesAFreeTurnAtASlowKeyButDoesNotQueueThere() throws Exception {
         slowKeys.addAll(List.of(KeyHash.of("box/free"), KeyHash.of("box/busy")));
         perform(told("box/free"));
-        refusals.add(new TurnAnswer.Queued<>(false));
+        refusals.add(new LockAnswer.Queued<>(false));
 
         assertThatThrownBy(() -> perform(told("box/busy"))).isInstanceOf(ShardUnavailable.class);
     }
@@ -301,7 +301,7 @@ class OverlaidEffectsTest {
     @Test
     void whereAllShardsAreSlowARunQueuesAsUsual() throws Exception {
         slowKeys.addAll(List.of(home(), KeyHash.of("box/busy")));
-        refusals.add(new TurnAnswer.Queued<>(false));
+        refusals.add(new LockAnswer.Queued<>(false));
 
         assertThat(perform(told("box/busy"))).isInstanceOf(EffectAnswer.Written.class);
     }
@@ -310,13 +310,13 @@ class OverlaidEffectsTest {
     void aRunThatWasHeldBackLooksItsOutputUpFirstAndThenQueuesForIt() throws Exception {
         for (int run = 0; run < 2; run++) {
             perform(put("box/summary", 1));
-            new AttemptInputs(attempt, attempt.overlay().commits(SUCCESS), store)
+            new AttemptReadSet(attempt, attempt.overlay().commits(SUCCESS), store)
                     .noteHeldBackAt(ObjectName.parse("box/summary"));
             attempt.restart(attempt.request());
             attempt = Attempt.unpack(attempt.pack(), 1, here);
 
-            AttemptInputs.beforeReading(attempt, store);
-            AttemptInputs.beforeReading(attempt, store);
+            AttemptReadSet.beforeReading(attempt, store);
+            AttemptReadSet.beforeReading(attempt, store);
         }
 
         assertThat(asked).containsExactly("lookUp box/summary", "lookUpInTurn box/summary", "lookUp box/summary");
@@ -328,7 +328,7 @@ class OverlaidEffectsTest {
 
     private EffectAnswer perform(Effect effect) throws Exception {
         try (ReadBuffer buffer = store.bufferFor(attempt)) {
-            return new AppendLineEffects(attempt, new OverlaidEffects(attempt, Grants.ALL, store))
+            return new PipelinedAppendEffects(attempt, new OverlaidEffects(attempt, Grants.ALL, store))
                     .perform(effect, new Reserving(RunSupervisor.UNBOUNDED, 0), buffer);
         }
     }

@@ -107,7 +107,7 @@ class ResultMemoryTest {
 
     private Attempt lodged() {
         Attempt attempt = AttemptsAtKeys.fresh();
-        attempt.lodgeWith(pool.newLodger(0, attempt::heapBytes));
+        attempt.useMemoryLease(pool.newLease(0, attempt::heapBytes));
         return attempt;
     }
 

@@ -28,7 +28,7 @@ import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.KeyStamp;
-import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.TransactionDecider;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -119,7 +119,7 @@ class CommitCoordinatorTest {
         }
     }
 
-    /** Each way to commit: one entry, a staged round, and a round that an append decides. */
+    /** Each way to commit: one entry, a staged transaction, and a transaction that an append decides. */
     @ParameterizedTest
     @CsvSource({"box/a, false, 1", "box/b, false, 5", "box/b, true, 3"})
     void aCommitTakesEffectBeforeItsObjectIsDeletedOrNeverThoughTheObjectIsWrittenAgain(
@@ -194,7 +194,7 @@ class CommitCoordinatorTest {
         assertThat(sizes(4)).containsOnly(1L);
     }
 
-    /** No other attempt is ever run, so only the round itself can write. */
+    /** No other attempt is ever run, so only the transaction itself can write. */
     @ParameterizedTest
     @CsvSource({
         "false, 1, 3, 2, false",
@@ -268,7 +268,7 @@ class CommitCoordinatorTest {
         }
     }
 
-    /** Otherwise its sibling could be overwritten, and the round be committed all the same. */
+    /** Otherwise its sibling could be overwritten, and the transaction be committed all the same. */
     @Test
     void aWriterThatMeetsARowOfSuchARoundBarsItsAppend() throws Exception {
         letTheLastKeyDecide(true);
@@ -370,8 +370,8 @@ class CommitCoordinatorTest {
         assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(3, 0)))
                 .isInstanceOf(Killed.class);
         cluster.beforeEachEntry(_ -> {});
-        var silent = (RoundHomes)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {RoundHomes.class}, (_, _, _) -> {
+        var silent = (TransactionDecider) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {TransactionDecider.class}, (_, _, _) -> {
                     throw new StoreException.Unavailable("silent", null);
                 });
         commits = () -> new Committer(cluster, new InlineEncoder(), silent);

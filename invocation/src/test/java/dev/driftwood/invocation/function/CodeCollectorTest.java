@@ -130,18 +130,18 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         change(transaction -> transaction.put(
                 MODULES, "compiling", ModuleRecord.newBuilder().setAwaitedBy(1).build()));
         delete("f");
-        change(transaction -> FirstDeployments.begin(transaction, "g"));
+        change(transaction -> PendingFirstDeployments.begin(transaction, "g"));
         collectAfter(Duration.ZERO);
 
         collectAfter(Deployment.TIME_LIMIT);
-        assertThat(catalog.lastKnown().list(FirstDeployments.NOTES)).hasSize(1);
+        assertThat(catalog.lastKnown().list(PendingFirstDeployments.NOTES)).hasSize(1);
         assertThat(modules()).containsExactly("compiling");
         assertThat(catalog.lastKnown().list(FUNCTIONS)).hasSize(1);
 
         collectAfter(CodeCollector.GRACE_FOR_DEPLOYMENTS);
         assertThat(modules()).isEmpty();
         assertThat(catalog.lastKnown().list(FUNCTIONS)).isEmpty();
-        assertThat(catalog.lastKnown().list(FirstDeployments.NOTES)).isEmpty();
+        assertThat(catalog.lastKnown().list(PendingFirstDeployments.NOTES)).isEmpty();
     }
 
     @Test

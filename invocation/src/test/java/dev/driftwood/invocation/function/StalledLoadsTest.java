@@ -40,7 +40,7 @@ class StalledLoadsTest {
 
         static void main() throws InterruptedException {
             var engine = new NativeEngine(1);
-            var loaders = new CodeThreads("module-loader", 1);
+            var loaders = new CompilationThreads("module-loader", 1);
             Thread caller = Thread.startVirtualThread(
                     new FutureTask<>(() -> loaders.call(() -> engine.load(MappedBytes.of(new byte[0])))));
             System.out.println(caller.join(PATIENCE) ? "it ended" : "it still waits");

@@ -7,6 +7,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.MemoryCluster;
+import dev.driftwood.invocation.revival.LostWriteAudit;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;

@@ -49,7 +49,7 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
                 home,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        new RoundRecovery(homes, store, MonotonicClock.SYSTEM),
+                        new TransactionRecovery(homes, store, MonotonicClock.SYSTEM),
                         new V37Closing(homes, store, MonotonicClock.SYSTEM),
                         breaker,
                         this,

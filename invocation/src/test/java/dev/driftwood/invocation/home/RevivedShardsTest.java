@@ -11,6 +11,8 @@ import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.MemoryCluster;
 import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.commit.CommittingAttempt;
+import dev.driftwood.invocation.revival.LostWriteAudit;
+import dev.driftwood.invocation.revival.RevivedHomeSurvey;
 import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
 import dev.driftwood.invocation.wire.AppliedWrite;

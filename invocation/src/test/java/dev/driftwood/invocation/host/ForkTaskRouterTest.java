@@ -44,8 +44,8 @@ class ForkTaskRouterTest {
     @SuppressWarnings("NullAway") // No task is started, so the executor is never used.
     ForkTaskRouterTest(@TempDir Path folder) throws IOException {
         pool = new GuestMemoryPool(budget, new SpillFolder(folder, 1 << 20), () -> () -> {});
-        lease = pool.newLodger(1, () -> 0);
-        parent.lodgeWith(lease);
+        lease = pool.newLease(1, () -> 0);
+        parent.useMemoryLease(lease);
         router.startOn(new AttemptExecutor(null, null, null, pool, null, null, null, _ -> {}));
     }
 

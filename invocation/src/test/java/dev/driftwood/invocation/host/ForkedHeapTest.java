@@ -36,7 +36,7 @@ class ForkedHeapTest {
 
     ForkedHeapTest(@TempDir Path folder) throws IOException {
         pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {});
-        parent = pool.newLodger(1, () -> 0);
+        parent = pool.newLease(1, () -> 0);
     }
 
     @AfterEach

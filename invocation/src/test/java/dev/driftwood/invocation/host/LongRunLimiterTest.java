@@ -52,7 +52,7 @@ class LongRunLimiterTest {
         var budget = new Budget("functions", 100 << 20);
         List<Attempt> burst = callsWith(1);
         try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {})) {
-            burst.forEach(call -> call.lodgeWith(pool.newLodger(0, call::heapBytes)));
+            burst.forEach(call -> call.useMemoryLease(pool.newLease(0, call::heapBytes)));
             assertThat(burst.getFirst().lodger().orElseThrow().tryReserve(60 << 20))
                     .isTrue();
             limiter.review(burst, Duration.ZERO);
@@ -74,7 +74,7 @@ class LongRunLimiterTest {
         try (var pool =
                 new GuestMemoryPool(new Budget("functions", 100 << 20), new SpillFolder(folder, 0), () -> () -> {})) {
             for (Attempt call : calls) {
-                call.lodgeWith(pool.newLodger(0, call::heapBytes));
+                call.useMemoryLease(pool.newLease(0, call::heapBytes));
                 assertThat(call.lodger().orElseThrow().tryReserve(512 << 10)).isTrue();
             }
             GuestMemoryLease huge = calls.getLast().lodger().orElseThrow();
@@ -93,7 +93,7 @@ class LongRunLimiterTest {
         var budget = new Budget("functions", 100 << 20);
         List<Attempt> burst = callsWith(1);
         try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {})) {
-            burst.forEach(call -> call.lodgeWith(pool.newLodger(0, call::heapBytes)));
+            burst.forEach(call -> call.useMemoryLease(pool.newLease(0, call::heapBytes)));
             for (int round = 0; round < 3; round++) {
                 limiter.review(burst, BUSY);
                 burst.forEach(call -> assertThat(call.lodger().orElseThrow().tryReserve(256 << 10))

@@ -37,7 +37,7 @@ class RankClockTest {
                         AttemptsAtKeys.firstTurnOf(AttemptsAtKeys.of(request)).rank())
                 .isSorted();
         assertThat(new Request[] {first, second, third})
-                .extracting(request -> NUMBER.round(0, request).beganMillis())
+                .extracting(request -> NUMBER.transaction(0, request).beganMillis())
                 .isSorted();
     }
 
@@ -58,7 +58,7 @@ class RankClockTest {
     void theRoundOfARequestFromAnEarlierFormatKeepsItsName() {
         Request stored = Request.newBuilder().setTimeMillis(NOON.toEpochMilli()).build();
 
-        assertThat(NUMBER.round(0, stored).beganMillis()).isEqualTo(NOON.toEpochMilli());
+        assertThat(NUMBER.transaction(0, stored).beganMillis()).isEqualTo(NOON.toEpochMilli());
     }
 
     private Request sendThrough(RankClock gateway, Instant itsDate) {

@@ -31,7 +31,7 @@ class TaskInboxTest {
 
     TaskInboxTest(@TempDir Path folder) throws IOException {
         guestMemoryPool = new GuestMemoryPool(budget, new SpillFolder(folder, MIB), () -> () -> {});
-        parent = guestMemoryPool.newLodger(1, () -> 0);
+        parent = guestMemoryPool.newLease(1, () -> 0);
         inbox = new TaskInbox(parent);
     }
 

@@ -18,9 +18,9 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
 import java.io.IOException;
@@ -123,7 +123,7 @@ class WorkerPoolTest {
         try (Transport transport = LoneTransport.open();
                 var guestMemoryPool =
                         new GuestMemoryPool(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool);
-                GuestMemoryLease lease = guestMemoryPool.newLodger(0, early::heapBytes)) {
+                GuestMemoryLease lease = guestMemoryPool.newLease(0, early::heapBytes)) {
             var attemptHeartbeats = new AttemptHeartbeats(transport, null, gateway, null, pool);
             attemptHeartbeats.add(new LocalAttempt(early, lease));
             clock.sleep(AcceptanceTimes.ASK_AT);
@@ -250,11 +250,11 @@ class WorkerPoolTest {
     @Test
     void anAttemptThatRivalsQueueBehindGoesBeforeOtherWork() throws InterruptedException {
         Attempt other = attempt(Duration.ofSeconds(5));
-        Luggage luggage = Luggage.newBuilder()
+        ShippedAttempt shipped = ShippedAttempt.newBuilder()
                 .setTurns(PackedTurns.newBuilder().addHeld("box/log"))
                 .build();
         var profiles = new FunctionProfiles();
-        Attempt holder = Attempt.unpack(luggage, 1, new AttemptTrace.Stop("s0", profiles));
+        Attempt holder = Attempt.unpack(shipped, 1, new AttemptTrace.Stop("s0", profiles));
         profiles.learn(
                 holder.journey().code(),
                 holder.journey().leg(),
@@ -313,7 +313,7 @@ class WorkerPoolTest {
                 new GuestMemoryPool(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
             Supplier<Thread> caller = () -> Thread.startVirtualThread(() -> {
                 Attempt attempt = attempt(Duration.ofSeconds(5));
-                attempt.lodgeWith(guestMemoryPool.newLodger(0, () -> 0));
+                attempt.useMemoryLease(guestMemoryPool.newLease(0, () -> 0));
                 pool.run(attempt, () -> {
                     try (var _ = pool.begin()) {
                         started.release();

@@ -186,7 +186,7 @@ class CombinationsTest {
     }
 
     private Step lodged(Function<GuestMemoryLease, Step> opening) {
-        GuestMemoryLease lease = guestMemoryPool.newLodger(0, () -> 0);
+        GuestMemoryLease lease = guestMemoryPool.newLease(0, () -> 0);
         return lease.park(opening.apply(lease), FUNCTION);
     }
 

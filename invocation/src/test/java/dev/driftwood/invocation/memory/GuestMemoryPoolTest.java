@@ -29,9 +29,9 @@ class GuestMemoryPoolTest {
 
     @Test
     void whenTwoHeapsWaitForEachOthersMemoryTheYoungerGivesWay() throws IOException {
-        try (var lodgings = lodgings()) {
-            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
-            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+        try (var pool = pool()) {
+            GuestMemoryLease older = pool.newLease(1, () -> 0);
+            GuestMemoryLease younger = pool.newLease(2, () -> 0);
             assertThat(older.tryReserve(40 * MIB) && younger.tryReserve(40 * MIB))
                     .isTrue();
 
@@ -50,8 +50,8 @@ class GuestMemoryPoolTest {
 
     @Test
     void aHeapComesFreeThoughSmallerLeasesWereDrawnAfterIt() throws IOException {
-        try (var lodgings = lodgings();
-                GuestMemoryLease parent = lodgings.newLodger(1, () -> 0);
+        try (var pool = pool();
+                GuestMemoryLease parent = pool.newLease(1, () -> 0);
                 GuestMemoryLease task = parent.newTask(() -> 0)) {
             assertThat(parent.tryReserve(60 * MIB) && parent.tryReserve(MIB)).isTrue();
 
@@ -64,9 +64,9 @@ class GuestMemoryPoolTest {
 
     @Test
     void aDeadlockEvictsTheYoungerHalfOfTheCallsThatCanBeRefused() throws IOException {
-        try (var lodgings = lodgings()) {
+        try (var pool = pool()) {
             List<GuestMemoryLease> parents = IntStream.range(0, 8)
-                    .mapToObj(age -> lodgings.newLodger(age, () -> 0))
+                    .mapToObj(age -> pool.newLease(age, () -> 0))
                     .toList();
             for (GuestMemoryLease parent : parents) {
                 assertThat(parent.tryReserve(10 * MIB)).isTrue();
@@ -90,10 +90,10 @@ class GuestMemoryPoolTest {
 
     @Test
     void aDeadlockOfAcceptedCallsEvictsEnoughForTheOldestToDoubleWhateverElseTheBudgetPaysFor() throws IOException {
-        try (var lodgings = lodgings();
+        try (var pool = pool();
                 var _ = budget.tryTake(20 * MIB).orElseThrow()) {
             List<GuestMemoryLease> parents = IntStream.range(0, 6)
-                    .mapToObj(age -> lodgings.newLodger(age, () -> 0))
+                    .mapToObj(age -> pool.newLease(age, () -> 0))
                     .toList();
             for (GuestMemoryLease parent : parents) {
                 assertThat(parent.tryReserve(10 * MIB)).isTrue();
@@ -120,9 +120,9 @@ class GuestMemoryPoolTest {
     void aCallThatLacksMemoryKeepsItsPlaceBetweenTwoRequestsButNotForEver() throws IOException {
         var clock = new VirtualClock(0);
         var precedence = new MemoryPrecedence(clock);
-        try (var lodgings = lodgings()) {
-            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
-            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+        try (var pool = pool()) {
+            GuestMemoryLease older = pool.newLease(1, () -> 0);
+            GuestMemoryLease younger = pool.newLease(2, () -> 0);
             precedence.noteAsking(younger);
             precedence.noteAsking(older);
 
@@ -144,11 +144,11 @@ class GuestMemoryPoolTest {
             Objects.requireNonNull(giveUp.get()).run();
             return () -> {};
         };
-        try (var lodgings = new GuestMemoryPool(
+        try (var pool = new GuestMemoryPool(
                 budget, new SpillFolder(folder, MIB), stalls, new MemoryPrecedence(new VirtualClock(0)))) {
-            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
-            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
-            assertThat(lodgings.newLodger(3, () -> 0).tryReserve(20 * MIB)).isTrue();
+            GuestMemoryLease older = pool.newLease(1, () -> 0);
+            GuestMemoryLease younger = pool.newLease(2, () -> 0);
+            assertThat(pool.newLease(3, () -> 0).tryReserve(20 * MIB)).isTrue();
             List.of(older, younger).forEach(GuestMemoryLease::noteLackOfMemory);
             assertThat(older.tryReserve((long) oldersMib * MIB)).isTrue();
             var olderGrew = CompletableFuture.supplyAsync(() -> doesOlderWait && older.tryReserve(70 * MIB));
@@ -163,9 +163,9 @@ class GuestMemoryPoolTest {
 
     @Test
     void aYoungerParentThatWaitsForItsTasksGivesWayWithThem() throws IOException {
-        try (var lodgings = lodgings()) {
-            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
-            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+        try (var pool = pool()) {
+            GuestMemoryLease older = pool.newLease(1, () -> 0);
+            GuestMemoryLease younger = pool.newLease(2, () -> 0);
             GuestMemoryLease youngersTask = younger.newTask(() -> 0);
             assertThat(older.tryHoldForAnswer(10 * MIB) && younger.tryHoldForAnswer(10 * MIB))
                     .isTrue();
@@ -188,8 +188,8 @@ class GuestMemoryPoolTest {
 
     @Test
     void whenTwoTasksWaitForEachOthersMemoryTheLaterGivesWayAndTheirParentStays() throws IOException {
-        try (var lodgings = lodgings()) {
-            GuestMemoryLease parent = lodgings.newLodger(1, () -> 0);
+        try (var pool = pool()) {
+            GuestMemoryLease parent = pool.newLease(1, () -> 0);
             GuestMemoryLease first = parent.newTask(() -> 0);
             GuestMemoryLease second = parent.newTask(() -> 0);
             assertThat(first.tryReserve(40 * MIB) && second.tryReserve(40 * MIB))
@@ -205,9 +205,9 @@ class GuestMemoryPoolTest {
 
     @Test
     void aWaiterThatHoldsOnlyAReadBufferGivesWayToo() throws IOException {
-        try (var lodgings = lodgings()) {
-            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
-            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+        try (var pool = pool()) {
+            GuestMemoryLease older = pool.newLease(1, () -> 0);
+            GuestMemoryLease younger = pool.newLease(2, () -> 0);
             Budget.Lease buffer = budget.tryTake(70 * MIB).orElseThrow();
             younger.holdsBuffer(70 * MIB);
 
@@ -230,18 +230,18 @@ class GuestMemoryPoolTest {
 
     @Test
     void largeHeapsLeaveRoomForSmallFunctions() throws IOException {
-        try (var lodgings = lodgings()) {
-            GuestMemoryLease large = lodgings.newLodger(1, () -> 0);
+        try (var pool = pool()) {
+            GuestMemoryLease large = pool.newLease(1, () -> 0);
             assertThat(large.tryReserve(84 * MIB)).isTrue();
             assertThat(large.tryReserve(2 * MIB)).isFalse();
 
             assertThat(large.wasEvicted()).as("it would never fit").isFalse();
-            assertThat(lodgings.hasRoom()).isTrue();
-            assertThat(lodgings.newLodger(2, () -> 0).tryReserve(4 * MIB)).isTrue();
+            assertThat(pool.hasRoom()).isTrue();
+            assertThat(pool.newLease(2, () -> 0).tryReserve(4 * MIB)).isTrue();
         }
     }
 
-    private GuestMemoryPool lodgings() throws IOException {
+    private GuestMemoryPool pool() throws IOException {
         return new GuestMemoryPool(budget, new SpillFolder(folder, MIB), () -> () -> {});
     }
 }

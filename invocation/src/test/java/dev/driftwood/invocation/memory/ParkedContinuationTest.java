@@ -61,7 +61,7 @@ class ParkedContinuationTest {
     }
 
     private ParkedContinuation parkAtAWrite(long residentBytes, int writtenBytes) {
-        GuestMemoryLease lease = guestMemoryPool.newLodger(0, () -> ARGUMENTS_BYTES);
+        GuestMemoryLease lease = guestMemoryPool.newLease(0, () -> ARGUMENTS_BYTES);
         var write = new Effect.Append("test/output", ByteString.copyFrom(new byte[writtenBytes]), false);
         Step step = new Step.Yielded(write, new Reserving(lease, residentBytes));
         return (ParkedContinuation) ((Step.Yielded) lease.park(step, Reserving.NEVER_RESTORED)).rest();

@@ -48,7 +48,7 @@ class StalledSpillsTest {
     void open() throws IOException {
         var spills = new SpillFolder(folder, MIB, Duration.ofSeconds(2));
         guestMemoryPool = new GuestMemoryPool(new Budget("functions", 100 * MIB), spills, () -> () -> {});
-        lease = guestMemoryPool.newLodger(0, () -> 0);
+        lease = guestMemoryPool.newLease(0, () -> 0);
     }
 
     @AfterEach

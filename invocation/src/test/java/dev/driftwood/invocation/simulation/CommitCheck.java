@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Holds the shards' versions to "all or nothing". It knows nothing of rounds or rows.
+ * Holds the shards' versions to "all or nothing". It knows nothing of transactions or rows.
  *
  * <ul>
  *   <li>Each version is one plain put, or one listed write of a success, and has exactly the content that this gives it. So nothing

@@ -8,13 +8,13 @@ enum Sabotage {
     NONE,
     FORGET_APPLIED_WRITES,
     GRANT_EVERY_PLAN,
-    /** A coordinator is told that its round is committed, though a rival has aborted it. */
+    /** A coordinator is told that its transaction is committed, though a rival has aborted it. */
     GRANT_EVERY_DECISION,
     /** So a reader can see a marker before its data. */
     LET_READERS_IGNORE_ROWS,
     LET_PLAIN_PUTS_IGNORE_ROWS,
     FORGET_APPLIED_ROUNDS,
-    /** A reader does not look again when it hears that the round of a row is over. */
+    /** A reader does not look again when it hears that the transaction of a row is over. */
     KEEP_WHAT_WAS_SEEN_BESIDE_A_FINISHED_ROUND,
     /** So two holders of one lock can both commit. */
     CHECK_ONLY_WRITTEN_KEYS,

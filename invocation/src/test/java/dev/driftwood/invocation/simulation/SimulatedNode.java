@@ -18,6 +18,7 @@ import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.home.EarlyRunKeeper;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeTransactionDecider;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
@@ -25,9 +26,8 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.RoundRecovery;
-import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.SecondSends;
+import dev.driftwood.invocation.home.TransactionRecovery;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.host.ContestedFunctions;
@@ -132,7 +132,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                         : world.time.nanos());
         secondSends = new SecondSends(homes, world.time);
         gateway = new SimulatedGateway(homes, breaker, this, tasks, world.time);
-        store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
+        store = new SimulatedStore(world, new HomeTransactionDecider(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator =
                 new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong, tasks);
@@ -149,7 +149,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
         Instant bootedAt = world.bootedAt;
         surroundings = new InvocationRecovery.Surroundings(
                 homes,
-                new RoundRecovery(homes, store.commits(), world.time),
+                new TransactionRecovery(homes, store.commits(), world.time),
                 _ -> {
                     throw new AssertionError("no simulated invocation is from an earlier format");
                 },

@@ -6,28 +6,28 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.AppendPosition;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
 import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.LockAnswer;
 import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.commit.StagedRowWait;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.Transaction;
+import dev.driftwood.store.commit.TransactionDecider;
 import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.listing.Listings;
+import dev.driftwood.store.lock.LockWaitTimeout;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.StagedRowConflicts;
-import dev.driftwood.store.turn.TurnRequests;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.KeyRows;
@@ -62,7 +62,7 @@ final class SimulatedStore implements ObjectCalls {
     private final StagedRowResolver readers;
     private final Map<ObjectName, Located> lastFound = new HashMap<>();
 
-    SimulatedStore(Simulation world, RoundHomes homes, Executor tasks) {
+    SimulatedStore(Simulation world, TransactionDecider homes, Executor tasks) {
         this.world = world;
         this.tasks = tasks;
         commits = new Committer(world.port, this::encode, homes);
@@ -120,18 +120,18 @@ final class SimulatedStore implements ObjectCalls {
             unreserve(key.getName(), key.getReservedFor());
         }
         var _ = world.port.inParallel(
-                StagedRowConflicts.byRound(List.of(key)), rows -> writers.resolve(rows, patience()));
+                StagedRowConflicts.byTransaction(List.of(key)), rows -> writers.resolve(rows, patience()));
     }
 
     @Override
-    public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline onTheRealClock) {
+    public LockAnswer<KeyState> lookUpInTurn(ObjectName name, KeyLock turn, Deadline onTheRealClock) {
         Supplier<Located> lookAsWriter = () -> {
             long beganAt = world.time.nanos();
             Located found = writers.lookAsWriter(name, patience());
             noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
             return found;
         };
-        TurnRequests.Leader<Located> leader = ifShed -> {
+        LockWaitTimeout.Leader<Located> leader = ifShed -> {
             if (world.shareOfTurnsShed > 0 && world.random.nextDouble() < world.shareOfTurnsShed) {
                 world.time.sleep(WAIT_BEFORE_SHEDDING);
                 ifShed.run();
@@ -139,17 +139,17 @@ final class SimulatedStore implements ObjectCalls {
             }
             return Optional.of(world.turns.take(name, turn, lookAsWriter));
         };
-        return TurnRequests.ask(turn, leader, () -> look(name), world.time).map(key -> KeyState.of(name, key));
+        return LockWaitTimeout.ask(turn, leader, () -> look(name), world.time).map(key -> KeyState.of(name, key));
     }
 
     @Override
-    public TurnAnswer<AppendPlace> joinAppends(
-            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline onTheRealClock) {
-        return new TurnAnswer.Granted<>(world.turns.join(name, length, () -> look(name)));
+    public LockAnswer<AppendPosition> joinAppends(
+            ObjectName name, KeyLock turn, long length, List<ObjectName> beside, Deadline onTheRealClock) {
+        return new LockAnswer.Granted<>(world.turns.join(name, length, () -> look(name)));
     }
 
     @Override
-    public void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity) {
+    public void renewTurn(ObjectName name, long holder, KeyLock.Activity activity) {
         world.turns.queueOf(name).report(holder, activity);
     }
 
@@ -218,18 +218,19 @@ final class SimulatedStore implements ObjectCalls {
         return Deadline.after(world.time, Network.PATIENCE);
     }
 
-    /** A reader that takes a round for open answers with the version that it found beside the row. */
-    private record HomesAsReadersSeeThem(RoundHomes homes, Sabotage sabotage) implements RoundHomes {
+    /** A reader that takes a transaction for open answers with the version that it found beside the row. */
+    private record HomesAsReadersSeeThem(TransactionDecider homes, Sabotage sabotage) implements TransactionDecider {
         @Override
-        public State stateOf(Round round, Deadline deadline) {
-            State state = sabotage == Sabotage.LET_READERS_IGNORE_ROWS ? State.OPEN : homes.stateOf(round, deadline);
+        public State stateOf(Transaction transaction, Deadline deadline) {
+            State state =
+                    sabotage == Sabotage.LET_READERS_IGNORE_ROWS ? State.OPEN : homes.stateOf(transaction, deadline);
             return sabotage == Sabotage.KEEP_WHAT_WAS_SEEN_BESIDE_A_FINISHED_ROUND && state == State.OVER
                     ? State.OPEN
                     : state;
         }
 
         @Override
-        public State abort(Round round, Deadline deadline) {
+        public State abort(Transaction transaction, Deadline deadline) {
             throw new AssertionError("a reader aborts no round");
         }
 

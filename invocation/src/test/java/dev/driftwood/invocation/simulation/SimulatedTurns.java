@@ -5,13 +5,13 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.CommandGate;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ReplicatedMachine;
-import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.AppendPosition;
+import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyStamp;
-import dev.driftwood.store.commit.KeyTurn;
-import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.commit.LockAnswer;
+import dev.driftwood.store.lock.LockQueue;
+import dev.driftwood.store.lock.LockTable;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.turn.LockTable;
-import dev.driftwood.store.turn.TurnQueue;
 import dev.driftwood.store.wire.Located;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,15 +26,15 @@ final class SimulatedTurns {
     private static final Duration LONGEST_NAP = Duration.ofMillis(40);
 
     private final LockTable locks;
-    private final Map<ObjectName, AppendPlace> predictions = new HashMap<>();
+    private final Map<ObjectName, AppendPosition> predictions = new HashMap<>();
 
     SimulatedTurns(Timeline time, Function<ObjectName, Located> headOf) {
-        TurnQueue.Sleeper sleeper =
+        LockQueue.Sleeper sleeper =
                 (_, longest) -> time.sleep(longest.compareTo(LONGEST_NAP) < 0 ? SHORTEST_NAP : LONGEST_NAP);
-        locks = new LockTable(name -> new TurnQueue(() -> headOf.apply(name), time, time, sleeper), time);
+        locks = new LockTable(name -> new LockQueue(() -> headOf.apply(name), time, time, sleeper), time);
     }
 
-    TurnAnswer<Located> take(ObjectName name, KeyTurn turn, Supplier<Located> look) {
+    LockAnswer<Located> take(ObjectName name, KeyLock turn, Supplier<Located> look) {
         try {
             return queueOf(name).take(turn, look);
         } catch (InterruptedException e) {
@@ -42,23 +42,25 @@ final class SimulatedTurns {
         }
     }
 
-    TurnQueue queueOf(ObjectName name) {
+    LockQueue queueOf(ObjectName name) {
         return locks.queueOf(name);
     }
 
     /** It keeps no order and notices no loss, so many of its predictions are wrong. */
-    AppendPlace join(ObjectName name, long length, Supplier<Located> look) {
+    AppendPosition join(ObjectName name, long length, Supplier<Located> look) {
 
         Located key = look.get();
-        AppendPlace predicted = predictions.remove(name);
+        AppendPosition predicted = predictions.remove(name);
         if (predicted != null && predicted.stamp().nextVersion() > key.getNextNumber()) {
             return predicted;
         }
         long size = key.getVersion().getSize();
         predictions.put(
                 name,
-                new AppendPlace(new KeyStamp(key.getNextNumber(), true, key.getNextNumber() + 1), size + length, true));
-        return new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false);
+                new AppendPosition(
+                        new KeyStamp(key.getNextNumber(), true, key.getNextNumber() + 1), size + length, true));
+        return new AppendPosition(
+                new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false);
     }
 
     /** Like a router, it sends the command again while the leader sends it back. */

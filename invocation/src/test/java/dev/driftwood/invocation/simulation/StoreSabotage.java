@@ -71,7 +71,7 @@ final class StoreSabotage {
     }
 
     private static void dropRows(ShardView view, Predicate<RowNote> isDropped, Consumer<Command> machine) {
-        StagedRowConflicts.byRound(view.stagedKeys().stream()
+        StagedRowConflicts.byTransaction(view.stagedKeys().stream()
                         .map(key -> StagedRowConflicts.only(key, isDropped))
                         .toList())
                 .forEach(rows ->

@@ -20,7 +20,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs accepted invocations one command at a time, through lost and rival attempts, and sometimes gives up on them. Each
- * appends to two objects in one round. Their names are its arguments and a number.
+ * appends to two objects in one transaction. Their names are its arguments and a number.
  */
 final class SimulatedInvocations {
     static final int WRITES = 2;
@@ -152,35 +152,36 @@ final class SimulatedInvocations {
         });
     }
 
-    /** Blind appends share their keys, so the rows of earlier rounds are in no later one's way. */
+    /** Blind appends share their keys, so the rows of earlier transactions are in no later one's way. */
     private void stageAndDecide(Entry entry, Verdict planned) {
         InvocationNumber number = InvocationNumber.of(entry);
-        Round round = number.round(planned.getRound(), entry.getRequest());
+        Transaction transaction = number.transaction(planned.getRound(), entry.getRequest());
         List<Change> appends = keysOf(entry).stream()
                 .map(key -> InlineEncoder.append(key, "x"))
                 .toList();
         CommitResult staged = store.commits()
                 .prepare(new ChangeSet(appends, Map.of(), List.of(), 0), store.deadline())
-                .stage(round, planned.getMark(), Optional.empty(), store.deadline());
+                .stage(transaction, planned.getMark(), Optional.empty(), store.deadline());
         if (appliesEarly) {
             var _ = store.commits()
-                    .apply(round, appends.stream().map(Change::name).toList(), store.deadline());
+                    .apply(transaction, appends.stream().map(Change::name).toList(), store.deadline());
         }
-        var decide = Command.Decide.newBuilder().setRound(round.number());
+        var decide = Command.Decide.newBuilder().setRound(transaction.number());
         unlessLost(() -> {
             if (staged instanceof CommitResult.Staged
                     && commit(number, Command.newBuilder().setDecide(decide)).getGranted()) {
-                applyAndFinish(entry, round.number());
+                applyAndFinish(entry, transaction.number());
             }
         });
     }
 
-    private void applyAndFinish(Entry entry, int round) {
+    private void applyAndFinish(Entry entry, int transaction) {
         InvocationNumber number = InvocationNumber.of(entry);
         List<ObjectName> names = keysOf(entry).stream().map(ObjectName::parse).toList();
         unlessLost(() -> {
-            var writes = store.commits().apply(number.round(round, entry.getRequest()), names, store.deadline());
-            var finish = Command.Finish.newBuilder().setRound(round);
+            var writes =
+                    store.commits().apply(number.transaction(transaction, entry.getRequest()), names, store.deadline());
+            var finish = Command.Finish.newBuilder().setRound(transaction);
             names.forEach(name -> finish.addVersions(writes.getOrDefault(name, new WriteResult.Written(0, 0, ""))
                             .version())
                     .addSizes(0));

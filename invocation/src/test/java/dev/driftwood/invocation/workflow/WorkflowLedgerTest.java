@@ -94,7 +94,7 @@ class WorkflowLedgerTest {
         IntStream.rangeClosed(1, 1000).forEach(child -> step(child, failure("bad_media", true)));
 
         assertThat(Workflows.stateOf(report())).isEqualTo(Workflows.State.RUNNING);
-        assertThat(ChildReports.parse(ChildReports.join(rows.childrenOf(report().getRoot()))))
+        assertThat(ChildResultsCodec.parse(ChildResultsCodec.join(rows.childrenOf(report().getRoot()))))
                 .hasSize(1000)
                 .allMatch(result -> result.code().equals("bad_media"));
     }

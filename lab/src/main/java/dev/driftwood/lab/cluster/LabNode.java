@@ -11,7 +11,7 @@ import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
 import dev.driftwood.lab.network.Racks;
-import dev.driftwood.replication.witness.UntilRebootFile;
+import dev.driftwood.replication.witness.BootScopedFile;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import java.io.IOException;
@@ -207,7 +207,7 @@ public final class LabNode {
             try (var folders = Files.list(members)) {
                 for (Path member : folders.toList()) {
                     Files.deleteIfExists(
-                            UntilRebootFile.pathOf(member.getFileName().toString()));
+                            BootScopedFile.pathOf(member.getFileName().toString()));
                 }
             } catch (IOException e) {
                 throw new CommandException("cannot clear the memory of " + name() + ": " + e, e);

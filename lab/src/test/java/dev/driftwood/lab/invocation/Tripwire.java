@@ -41,9 +41,9 @@ final class Tripwire implements AutoCloseable {
         BEFORE_THE_COMMIT("attempt.AttemptCommitter", "commit"),
         /** Only a commit that has a key away from its home has a plan. */
         BEFORE_THE_PLAN("commit.HomeSteps", "plan"),
-        BETWEEN_PLAN_AND_WRITE("commit.RunCommit", "roundOf"),
+        BETWEEN_PLAN_AND_WRITE("commit.RunTransaction", "transactionOf"),
         BETWEEN_STAGING_AND_DECISION("home.HomeClient", "decide"),
-        BETWEEN_DECISION_AND_APPLYING("commit.RunCommit", "versionsOf"),
+        BETWEEN_DECISION_AND_APPLYING("commit.RunTransaction", "versionsOf"),
         BEFORE_THE_OUTCOME("home.HomeClient", "finishing"),
         BETWEEN_OUTCOME_AND_REPLY("host.CompletionNotifier", "announce");
 

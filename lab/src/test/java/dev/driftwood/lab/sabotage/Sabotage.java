@@ -100,7 +100,7 @@ public final class Sabotage {
             // A reader takes every round for open, and answers with the version beside its row.
             case "read-past-rows" ->
                 List.of(replace("dev/driftwood/store/commit/StagedRowResolver", "applyIfCommitted", code -> {
-                    var state = ClassDesc.of("dev.driftwood.store.commit.RoundHomes$State");
+                    var state = ClassDesc.of("dev.driftwood.store.commit.TransactionDecider$State");
                     code.getstatic(state, "OPEN", state).areturn();
                 }));
             case "write-past-rows" ->
@@ -142,9 +142,10 @@ public final class Sabotage {
                                 code -> code.lconst_0().lreturn()));
             case "trigger-without-the-lease-wait" ->
                 List.of(replace("dev/driftwood/store/catalog/Catalog", "awaitOldLeases", CodeBuilder::return_));
-            case "walk-without-moving-the-cursor" -> List.of(skipCalls(STORE + "outbox/Walks", "move", "setAfter"));
+            case "walk-without-moving-the-cursor" ->
+                List.of(skipCalls(STORE + "outbox/BackfillScans", "move", "setAfter"));
             case "walk-without-a-generation" ->
-                List.of(replace(STORE + "outbox/Walks", "raiseGeneration", CodeBuilder::return_));
+                List.of(replace(STORE + "outbox/BackfillScans", "raiseGeneration", CodeBuilder::return_));
             case "drop-a-refused-notice" ->
                 List.of(skipCalls(INVOCATION + "notice/NoticeDispatcher", "resultOf", "setAfter"));
             case "apply-a-late-notice-result" ->

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 
 /**
  * One node's TLS. Peers speak TLS 1.3, and both ends show a certificate from the cluster's authority. A peer is known by
@@ -64,7 +66,12 @@ public final class Tls {
     }
 
     public PeerTlsSession forDialler(ByteBufAllocator allocator, Executor arithmetic) {
-        return new PeerTlsSession(dialling.newEngine(allocator), null, arithmetic, revocations);
+        SSLEngine engine = dialling.newEngine(allocator);
+        SSLParameters parameters = engine.getSSLParameters();
+        // By default each dial makes a key on P-256 too, which no peer uses.
+        parameters.setNamedGroups(new String[] {"x25519"});
+        engine.setSSLParameters(parameters);
+        return new PeerTlsSession(engine, null, arithmetic, revocations);
     }
 
     public PeerTlsSession forListener(ByteBufAllocator allocator, Executor arithmetic) {

@@ -11,7 +11,6 @@ import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,6 @@ final class ClientConnection extends PeerConnection {
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile boolean owesAnswer;
-    private volatile boolean hasHungUp;
     private int silentTicks;
 
     /** Written by the event loop, and read by the caller once {@code ended} is complete. */
@@ -100,16 +98,10 @@ final class ClientConnection extends PeerConnection {
         this.ticker = ticker;
         this.schedulingDelayMonitor = schedulingDelayMonitor;
         this.table = table;
-        // Once this end has closed, or its process has died, the kernel would retransmit its requests for minutes.
-        trySet(ChannelOption.SO_LINGER, 0);
     }
 
     boolean isOpen() {
         return channel.isActive();
-    }
-
-    boolean isBusy() {
-        return !calls.isEmpty();
     }
 
     <Q extends MessageLite, R extends MessageLite> RpcPayload<R> call(
@@ -160,7 +152,6 @@ final class ClientConnection extends PeerConnection {
     }
 
     <Q extends MessageLite> void tell(Rpc<Q, ?> rpc, Q request, Deadline deadline) throws CallFailed.NotSent {
-        markAs(rpc.lane());
         // With no reply, the ticks ping, and so a dead connection is still found out.
         expectAnswer();
         if (!send(-lastCall.incrementAndGet(), headOf(rpc, deadline), RpcPayload.of(request), deadline)) {
@@ -172,7 +163,6 @@ final class ClientConnection extends PeerConnection {
         long id = lastCall.incrementAndGet();
         call.endsWhenLate = rpc.endsWhenLate();
         calls.put(id, call);
-        markAs(rpc.lane());
         expectAnswer();
         return id;
     }
@@ -199,15 +189,8 @@ final class ClientConnection extends PeerConnection {
         calls.values().stream().filter(call -> call.endsWhenLate).forEach(Call::expire);
     }
 
-    /** Closes, without holding that against the peer. */
-    void hangUp() {
-        hasHungUp = true;
-        close();
-    }
-
     /** Asks for a sign of life, and for the peer's report. */
     void ping() {
-        markAs(TrafficClass.CONTROL);
         expectAnswer();
         signal(FrameDecoder.PING, 0);
     }
@@ -283,9 +266,7 @@ final class ClientConnection extends PeerConnection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (!hasHungUp) {
-            peer.noteFailure();
-        }
+        peer.noteFailure();
         calls.values().forEach(call -> call.ended.complete(true));
     }
 

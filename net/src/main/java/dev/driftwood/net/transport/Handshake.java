@@ -12,11 +12,13 @@ import dev.driftwood.net.transport.wire.Introduction;
 import dev.driftwood.net.transport.wire.ProvenIntroduction;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +119,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             session.admit(party.node().name(), context.channel());
         }
         if (role == Role.LISTENER) {
+            context.channel().config().setOption(ChannelOption.IP_TOS, theirs.getTrafficClass());
             introduce(context, theirs.getNonce());
         }
         context.pipeline().get(FrameDecoder.class).trust();
@@ -144,6 +147,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                 .setNonce(ownNonce)
                 .setNode(self.node().toString())
                 .setAddress(self.address().toString())
+                .setTrafficClass(
+                        Objects.requireNonNullElse(context.channel().config().getOption(ChannelOption.IP_TOS), 0))
                 .build()
                 .toByteString();
         var proof = ByteString.copyFrom(proof(role, theirNonce, introduction));

@@ -7,7 +7,6 @@ import dev.driftwood.net.identity.NodeId;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,7 @@ final class Peer {
     private final Route route;
     private final Sockets sockets;
     private final Map<TrafficClass, Dial> dials = new EnumMap<>(TrafficClass.class);
-    private final Map<TrafficClass, Integer> idleSweeps = new EnumMap<>(TrafficClass.class);
+    private int idleSweeps;
     private int continuationsSinceSweep;
     private volatile @Nullable NodeId lastAnswerer;
     private volatile boolean hasFailed;
@@ -73,7 +72,6 @@ final class Peer {
     synchronized TrafficClass carrierOfContinuation() {
         return ++continuationsSinceSweep <= RARE_CONTINUATIONS
                         && openConnection(TrafficClass.CONTINUATION).isEmpty()
-                        && openConnection(TrafficClass.CONTROL).isPresent()
                 ? TrafficClass.CONTROL
                 : TrafficClass.CONTINUATION;
     }
@@ -95,8 +93,7 @@ final class Peer {
 
     /** Whether its last dial or connection has failed. If so, it is dialled again. */
     synchronized boolean hasFailed() {
-        if (hasFailed
-                && touch(TrafficClass.CONTROL).dial(TrafficClass.CONTROL).open().isPresent()) {
+        if (hasFailed && touch().dial(TrafficClass.CONTROL).open().isPresent()) {
             hasFailed = false;
         }
         return hasFailed;
@@ -117,7 +114,7 @@ final class Peer {
 
     /** It travels on the lane of small messages, so it waits behind no object's bytes. */
     synchronized void sendHeartbeat() {
-        var _ = touch(TrafficClass.CONTROL).dial(TrafficClass.CONTROL).result().thenAccept(ClientConnection::ping);
+        var _ = touch().dial(TrafficClass.CONTROL).result().thenAccept(ClientConnection::ping);
     }
 
     void noteLate() {
@@ -130,28 +127,16 @@ final class Peer {
         return Optional.ofNullable(lastAnswerer);
     }
 
-    /** Marks the lane as in use, so that its connection is not closed under the caller. */
-    synchronized Peer touch(TrafficClass lane) {
-        idleSweeps.put(lane, 0);
+    /** Marks the peer as in use, so that it is not forgotten under the caller. */
+    synchronized Peer touch() {
+        idleSweeps = 0;
         return this;
     }
 
-    /**
-     * Closes each lane's connection that has gone unused for a few sweeps, and says whether that leaves none. In a large
-     * cluster most pairs of nodes talk all the time, but seldom move bytes.
-     */
+    /** Says whether the peer can be forgotten: it has gone unused for a few sweeps, and has no connection. */
     synchronized boolean sweep() {
         continuationsSinceSweep = 0;
-        for (TrafficClass lane : List.copyOf(idleSweeps.keySet())) {
-            Optional<ClientConnection> open = openConnection(lane);
-            if (idleSweeps.merge(lane, 1, Integer::sum) > IDLE_SWEEPS
-                    && open.filter(ClientConnection::isBusy).isEmpty()) {
-                open.ifPresent(ClientConnection::hangUp);
-                dials.remove(lane);
-                idleSweeps.remove(lane);
-            }
-        }
-        return idleSweeps.isEmpty();
+        return ++idleSweeps > IDLE_SWEEPS && openConnections() == 0;
     }
 
     synchronized long openConnections() {
@@ -164,7 +149,7 @@ final class Peer {
             if (route.node() != null) {
                 sockets.table().dialling(route.node());
             }
-            dial = new Dial(sockets.dial(route, this), Deadline.after(Transport.REDIAL_PAUSE));
+            dial = new Dial(sockets.dial(route, lane, this), Deadline.after(Transport.REDIAL_PAUSE));
             dials.put(lane, dial);
         }
         return dial;

@@ -7,15 +7,13 @@ import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +32,6 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
 
     final Channel channel;
     private final SocketWriter socketWriter;
-    private final AtomicBoolean marked = new AtomicBoolean();
 
     PeerConnection(Channel channel) {
         this.channel = channel;
@@ -51,21 +48,6 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
 
     /** Follows every frame, of whatever kind. */
     abstract void onSignOfLife();
-
-    /** A connection serves one lane, which the end that listened learns only from the first request. */
-    final void markAs(TrafficClass lane) {
-        if (!marked.getAndSet(true)) {
-            trySet(ChannelOption.IP_TOS, lane.trafficClass());
-        }
-    }
-
-    final void trySet(ChannelOption<Integer> option, int value) {
-        try {
-            channel.config().setOption(option, value);
-        } catch (ChannelException closed) {
-            log.debug("Cannot set {} on {}", option, channel, closed);
-        }
-    }
 
     static long bodyBytes(Head head) {
         return Integer.toUnsignedLong(head.getMessageBytes()) + Integer.toUnsignedLong(head.getAttachmentBytes());
@@ -175,7 +157,7 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
+        if (cause instanceof IOException || cause.getCause() instanceof SSLException) {
             log.debug("Closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
         } else {
             log.warn("Closing the connection with {}", channel.remoteAddress(), cause);

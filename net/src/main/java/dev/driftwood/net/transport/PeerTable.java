@@ -6,6 +6,8 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.wire.Condition;
 import dev.driftwood.net.transport.wire.Head;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every frame from a peer is a sign of life, and every reply carries its report. A <em>heartbeat</em> is sent only when those
  * do not suffice: to a peer that owes an answer and has sent nothing, to one that is in trouble, and to one that is {@linkplain
- * #watch watched}. So the messages grow with the peers that are slow or away, and not with the cluster. Heartbeats are sent and
+ * #watch watched}. Those that only ask for news take turns, so a cluster whose nodes are all in trouble sends few. Heartbeats are sent and
  * answered on the event loops, and wait for no thread, budget or disk, so a peer whose replies are slow is not silent.
  *
  * <p>Time is counted in ticks, so that this process's own pause is not held against its peers. Only connections that this node
@@ -44,6 +46,9 @@ final class PeerTable {
 
     /** A call waits for about six confirmations, so quicker ones make none late. */
     private static final long SLOW_FROM_MICROS = Duration.ofMillis(50).toNanos() / 1000;
+
+    /** Enough to follow a lost rack of 40 at the full rate. */
+    static final int INQUIRIES_IN_A_TICK = 10;
 
     private static final int SLOW_OVER_PEERS = 4;
     private static final int FEWEST_PEERS_COMPARED = 2;
@@ -228,6 +233,7 @@ final class PeerTable {
         attended.stream().filter(Row::isForgotten).forEach(this::forget);
         int fallenSilent = 0;
         boolean isNews = false;
+        List<Row> inquiries = new ArrayList<>();
         for (Row row : attended) {
             long silence = row.silenceSince(anyHeardAt);
             fallenSilent += silence >= CUT_OFF ? 1 : 0;
@@ -235,11 +241,17 @@ final class PeerTable {
             if (row.silenceSince(NEVER) == ticks(LATE)) {
                 lateListeners.forEach(listener -> listener.accept(row.peer));
             }
-            if (row.takeHeartbeatIfDue()) {
-                sendHeartbeat.accept(row.peer);
+            if (row.isHeartbeatDue()) {
+                if (row.isTurningSilent()) {
+                    row.ping();
+                } else {
+                    inquiries.add(row);
+                }
             }
             row.leaveIfWell();
         }
+        inquiries.sort(Comparator.comparingLong(row -> row.heartbeatAt));
+        inquiries.stream().limit(INQUIRIES_IN_A_TICK).forEach(Row::ping);
         if (isNews && fallenSilent > 1) {
             if (!wasCutOff()) {
                 log.warn("This node has lost touch with its peers, so it leads nothing until its link has been steady");
@@ -382,18 +394,24 @@ final class PeerTable {
             return debt == Debt.ANSWER && owedSince >= moment ? silence() : 0;
         }
 
-        boolean takeHeartbeatIfDue() {
+        boolean isHeartbeatDue() {
             boolean isWanted = silence() >= FIRST_HEARTBEAT
                     || debt == Debt.CONNECTION
                     || (now - reportedAt >= HEARTBEAT_INTERVAL
                             && (now - watchedAt <= HEARTBEAT_INTERVAL || isInTrouble()));
-            boolean isDue = isWanted
+            return isWanted
                     && now - usedAt < HEARTBEATS_AFTER_USE
                     && (now - heartbeatAt >= HEARTBEAT_INTERVAL || silence() == FIRST_HEARTBEAT);
-            if (isDue) {
-                heartbeatAt = now;
-            }
-            return isDue;
+        }
+
+        /** Without a heartbeat, a peer whose reply is only slow would be taken for silent. */
+        boolean isTurningSilent() {
+            return debt == Debt.ANSWER && !isUnresponsive();
+        }
+
+        void ping() {
+            heartbeatAt = now;
+            sendHeartbeat.accept(peer);
         }
 
         private void use() {

@@ -9,7 +9,6 @@ import dev.driftwood.net.transport.wire.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.timeout.IdleStateEvent;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,7 +45,6 @@ final class ServerConnection extends PeerConnection {
         onAbandon(call);
         try {
             var service = services.named(head.getRpc());
-            markAs(service.rpc().lane());
             services.checkIsWelcome(caller, service.rpc());
             var room = services.admit(service.rpc(), bodyBytes(head));
             var deadline = Deadline.after(Duration.ofNanos(head.getTimeoutNanos()));
@@ -87,17 +85,8 @@ final class ServerConnection extends PeerConnection {
 
     @Override
     void onPing() {
-        // Only a heartbeat opens a connection without a request.
-        markAs(TrafficClass.CONTROL);
         if (channel.isWritable()) {
             signal(0, head(NO_WAIT_FOR_A_THREAD).build());
-        }
-    }
-
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent) {
-            close();
         }
     }
 

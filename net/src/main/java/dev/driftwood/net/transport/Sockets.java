@@ -19,13 +19,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.DatagramChannel;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -35,6 +36,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /** The Netty plumbing: listens, dials, and hands a channel over as a connection once its handshake is done. */
 final class Sockets implements AutoCloseable {
@@ -43,8 +46,8 @@ final class Sockets implements AutoCloseable {
     /** Long enough for one repeated SYN. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1500);
 
-    /** Longer than a caller keeps an unused connection, so this ends only those whose caller vanished. */
-    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(2);
+    /** From then on the kernel probes a quiet connection. That keeps it in firewalls' tables, and ends one whose peer vanished. */
+    private static final Duration QUIET = Duration.ofMinutes(2);
 
     /** Beyond this many unproven connections the oldest is closed, so strangers cannot crowd peers out. */
     private static final int MAX_STRANGERS = 1024;
@@ -107,17 +110,17 @@ final class Sockets implements AutoCloseable {
     }
 
     /** Connects in the background, from the address that this node listens on. It ends within a few seconds. */
-    CompletableFuture<ClientConnection> dial(Peer.Route route, Peer peer) {
+    CompletableFuture<ClientConnection> dial(Peer.Route route, TrafficClass lane, Peer peer) {
         var result = new CompletableFuture<ClientConnection>();
         var _ = result.exceptionally(_ -> {
             peer.noteFailure();
             return null;
         });
         // Looking a host's name up blocks, so it stays off the event loops.
-        Thread.ofVirtual()
-                .name("dial")
-                .start(() ->
-                        connect(route.address().resolve(), channel -> greet(channel, route, peer, result), result));
+        Thread.ofVirtual().name("dial").start(() -> {
+            InetSocketAddress target = route.address().resolve();
+            connect(target, bindingFor(target, source), lane, channel -> greet(channel, route, peer, result), result);
+        });
         return result;
     }
 
@@ -143,7 +146,28 @@ final class Sockets implements AutoCloseable {
         handshakeThreads.close();
     }
 
-    private synchronized void connect(InetSocketAddress target, Consumer<Channel> setUp, CompletableFuture<?> result) {
+    /**
+     * What a dial must bind to in order to leave from the source's address, or null if it does so anyway. A bound port serves one
+     * connection, whatever its target, and once half are taken the search for a free one costs milliseconds (journal 4381).
+     */
+    static @Nullable InetSocketAddress bindingFor(InetSocketAddress target, InetSocketAddress source) {
+        if (source.getAddress().isAnyLocalAddress() || target.isUnresolved()) {
+            return null;
+        }
+        // This sends nothing. It only has the kernel choose a route.
+        try (DatagramChannel probe = DatagramChannel.open()) {
+            return probe.connect(target).socket().getLocalAddress().equals(source.getAddress()) ? null : source;
+        } catch (IOException _) {
+            return source;
+        }
+    }
+
+    private synchronized void connect(
+            InetSocketAddress target,
+            @Nullable InetSocketAddress from,
+            TrafficClass lane,
+            Consumer<Channel> setUp,
+            CompletableFuture<?> result) {
         if (closed) {
             result.completeExceptionally(new IOException("this node is closing"));
             return;
@@ -153,8 +177,12 @@ final class Sockets implements AutoCloseable {
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
                 .option(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
+                .option(ChannelOption.IP_TOS, lane.trafficClass())
+                // Once this end has closed, or its process has died, the kernel would retransmit its requests for
+                // minutes.
+                .option(ChannelOption.SO_LINGER, 0)
                 .handler(initializer(setUp))
-                .connect(target, source.getAddress().isAnyLocalAddress() ? null : source)
+                .connect(target, from)
                 .addListener(connected -> {
                     if (!connected.isSuccess()) {
                         result.completeExceptionally(connected.cause());
@@ -223,9 +251,7 @@ final class Sockets implements AutoCloseable {
                 rejections.increment();
                 return;
             }
-            channel.pipeline()
-                    .addLast(new IdleStateHandler(0, 0, ABANDONED_AFTER.toMillis(), MILLISECONDS))
-                    .addLast(new ServerConnection(channel, other, services));
+            channel.pipeline().addLast(new ServerConnection(channel, other, services));
             onIntroduction.accept(other);
         });
     }
@@ -245,6 +271,9 @@ final class Sockets implements AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                channel.config()
+                        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), (int) QUIET.toSeconds());
                 action.accept(channel);
             }
         };

@@ -37,7 +37,7 @@ import java.util.stream.Collectors;
  *   <li>A slow, paused or cut-off peer holds up only the calls to it, and costs a bounded amount of memory.
  *   <li>Requests are admitted against their lane's budget, and refused as busy beyond it. A reply is as large as its
  *       caller asked for, so the caller budgets for it.
- *   <li>A lane's connection opens on first use and closes after a minute without any, so an idle cluster has no mesh.
+ *   <li>A lane's connection opens on first use and stays, since a large cluster cannot redial under load (journal 4381).
  *       Rare continuations share that of small requests, which spares most pairs of a large cluster one.
  * </ul>
  */
@@ -154,7 +154,7 @@ public final class Transport implements AutoCloseable {
         } else {
             Route route = requireRouteTo(node);
             TrafficClass lane = carrierOf(rpc, route);
-            peerAt(route, lane).connection(lane, deadline).tell(rpc, request, deadline);
+            peerAt(route).connection(lane, deadline).tell(rpc, request, deadline);
         }
     }
 
@@ -336,9 +336,7 @@ public final class Transport implements AutoCloseable {
     /** Whether the machine answers that nothing listens there, which unlike silence shows that no process runs. */
     public boolean isPortClosed(Address address, Deadline deadline) {
         try {
-            return !closed
-                    && peerAt(new Route(address, null), TrafficClass.CONSENSUS)
-                            .refusesConnections(TrafficClass.CONSENSUS, deadline);
+            return !closed && peerAt(new Route(address, null)).refusesConnections(TrafficClass.CONSENSUS, deadline);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
@@ -369,7 +367,7 @@ public final class Transport implements AutoCloseable {
             throw new CallFailed.NotSent(closed ? "this node is closing" : "no time is left for " + rpc.name());
         }
         TrafficClass lane = carrierOf(rpc, route);
-        return peerAt(route, lane).connection(lane, patience).call(rpc, request, patience, deadline);
+        return peerAt(route).connection(lane, patience).call(rpc, request, patience, deadline);
     }
 
     private <Q extends MessageLite, R extends MessageLite> Optional<CompletableFuture<R>> tryCallAlong(
@@ -378,7 +376,7 @@ public final class Transport implements AutoCloseable {
             return Optional.empty();
         }
         TrafficClass lane = carrierOf(rpc, route);
-        return peerAt(route, lane).openConnection(lane).flatMap(open -> open.tryCall(rpc, request, deadline));
+        return peerAt(route).openConnection(lane).flatMap(open -> open.tryCall(rpc, request, deadline));
     }
 
     private static <R> CompletableFuture<R> onItsOwnThread(Callable<R> call) {
@@ -398,16 +396,15 @@ public final class Transport implements AutoCloseable {
     }
 
     private void sendHeartbeat(NodeId node) {
-        routeTo(node).ifPresent(route -> peerAt(route, TrafficClass.CONTROL).sendHeartbeat());
+        routeTo(node).ifPresent(route -> peerAt(route).sendHeartbeat());
     }
 
     private TrafficClass carrierOf(Rpc<?, ?> rpc, Route route) {
-        Peer peer = rpc.lane() == TrafficClass.CONTINUATION ? peers.get(route) : null;
-        return peer == null ? rpc.lane() : peer.carrierOfContinuation();
+        return rpc.lane() == TrafficClass.CONTINUATION ? peerAt(route).carrierOfContinuation() : rpc.lane();
     }
 
-    private Peer peerAt(Route route, TrafficClass lane) {
-        return peers.compute(route, (_, known) -> (known == null ? new Peer(route, sockets) : known).touch(lane));
+    private Peer peerAt(Route route) {
+        return peers.compute(route, (_, known) -> (known == null ? new Peer(route, sockets) : known).touch());
     }
 
     private Optional<Route> routeTo(NodeId node) {

@@ -2,7 +2,7 @@ package dev.driftwood.net.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.wire.Condition;
 import dev.driftwood.net.transport.wire.Head;
@@ -26,7 +26,8 @@ class PeerTableTest {
     private final Map<NodeId, Head> answers = new HashMap<>();
 
     private final List<NodeId> heartbeats = new ArrayList<>();
-    private final PeerTable table = new PeerTable(MonotonicClock.SYSTEM, this::sendHeartbeat);
+    private final VirtualClock clock = new VirtualClock(0);
+    private final PeerTable table = new PeerTable(clock, this::sendHeartbeat);
 
     @Test
     void aPeerWhoseRepliesAreSlowIsNeverLateWhileItAnswersHeartbeats() {
@@ -36,6 +37,30 @@ class PeerTableTest {
             pass(PeerTable.TICK);
             assertThat(table.of(ONE).isLate()).isFalse();
         }
+    }
+
+    @Test
+    void whenSixHundredAreInTroubleTheyAreAskedInTurnAndASlowReplyStillMakesNoneLate() {
+        Head returning = Head.newBuilder().setCondition(Condition.RETURNING).build();
+        List<NodeId> crowd = IntStream.range(0, 600)
+                .mapToObj(i -> new NodeId("n" + i, i + 1))
+                .toList();
+        for (int i = 0; i < crowd.size(); i += 2) {
+            answers.put(crowd.get(i), returning);
+            table.reported(crowd.get(i), returning);
+            table.connectionFailed(crowd.get(i + 1));
+        }
+        answers.put(ONE, WELL);
+
+        int ticks = 65;
+        for (int tick = 0; tick < ticks; tick++) {
+            table.expectAnswer(ONE);
+            pass(PeerTable.TICK);
+            assertThat(table.of(ONE).isLate()).isFalse();
+        }
+
+        heartbeats.removeIf(ONE::equals);
+        assertThat(heartbeats).containsAll(crowd).hasSizeLessThanOrEqualTo(ticks * PeerTable.INQUIRIES_IN_A_TICK);
     }
 
     @Test
@@ -70,6 +95,15 @@ class PeerTableTest {
 
         pass(Duration.ofSeconds(5));
         assertThat(late).containsExactly(ONE);
+    }
+
+    @Test
+    void aPauseOfThisNodeIsNoSilenceOfItsPeers() {
+        table.expectAnswer(ONE);
+        clock.sleep(Duration.ofMinutes(1));
+        pass(PeerTable.TICK);
+
+        assertThat(table.of(ONE).isLate()).isFalse();
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.driftwood.net.identity.NodeId;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -149,17 +150,28 @@ class TransportTest {
     }
 
     @Test
-    void anUnusedLaneClosesWhileAnotherIsInUseAndNobodyIsSuspected() throws Exception {
+    void aLullClosesNoConnectionAndNobodyIsSuspected() throws Exception {
         server.call(client.self(), BULK_ECHO, HELLO, soon());
-        for (int sweeps = 0; sweeps <= Peer.IDLE_SWEEPS; sweeps++) {
-            server.call(client.self(), ECHO, HELLO, soon());
-            assertThat(dialledByServer()).isEqualTo(2);
+        server.call(client.self(), ECHO, HELLO, soon());
+
+        for (int sweeps = 0; sweeps <= 2 * Peer.IDLE_SWEEPS; sweeps++) {
             server.sweep();
         }
 
-        assertThat(dialledByServer()).isOne();
+        assertThat(dialledByServer()).isEqualTo(2);
         assertThat(server.isUnresponsive(client.self())).isFalse();
         assertThat(server.call(client.self(), BULK_ECHO, HELLO, soon())).isEqualTo(HELLO);
+    }
+
+    @Test
+    void aDialBindsAPortOnlyIfItWouldLeaveFromAnotherAddress() {
+        var target = new InetSocketAddress("127.0.0.1", server.address().port());
+        var other = new InetSocketAddress("127.0.0.2", 0);
+
+        assertThat(Sockets.bindingFor(target, new InetSocketAddress("127.0.0.1", 0)))
+                .isNull();
+        assertThat(Sockets.bindingFor(target, new InetSocketAddress(0))).isNull();
+        assertThat(Sockets.bindingFor(target, other)).isEqualTo(other);
     }
 
     @Test
@@ -167,7 +179,6 @@ class TransportTest {
         var ship = rpc("ship", TrafficClass.CONTINUATION);
         client.serve(ship, (request, _) -> request);
         var connections = serverMeters.get("driftwood.transport.connections").gauge();
-        server.call(client.self(), ECHO, HELLO, soon());
 
         for (int sweep = 0; sweep < 3; sweep++) {
             server.sweep();
@@ -175,6 +186,7 @@ class TransportTest {
                 assertThat(server.call(client.self(), ship, HELLO, soon())).isEqualTo(HELLO);
             }
         }
+        server.call(client.self(), ECHO, HELLO, soon());
         assertThat(connections.value()).isOne();
 
         for (int i = 0; i <= Peer.RARE_CONTINUATIONS; i++) {

@@ -15,8 +15,7 @@ enum Setting {
     LOG_LEVEL("log.level"),
     /**
      * Lets a collector search the log by field, such as an invocation's id. It is off because people read plain lines
-     * more easily, so turn it on where a program reads them. Neither gain nor cost was measured, and no journal entry
-     * covers it.
+     * more easily, so turn it on where a program reads them. Neither gain nor cost was measured (journal 4350).
      */
     LOG_JSON("log.json"),
     /**
@@ -99,9 +98,15 @@ enum Setting {
      * make nodes send requests into their own network. List the hosts of your applications (journal 1943).
      */
     NOTIFY_HOSTS("notify.hosts"),
-    /** Lets functions be granted these hosts. It is empty so that no function has a network until an operator says so. See journal 4132. */
+    /**
+     * Lets functions be granted these hosts. It is empty so that no function has a network until an operator says so. List the
+     * services that your functions must call (journal 4132).
+     */
     FETCH_HOSTS("fetch.hosts"),
-    /** Set it if those names lead to private addresses. It is empty since a name's owner could otherwise choose any. See journal 4132. */
+    /**
+     * Lets those names lead to private addresses. It is empty since a name's owner could otherwise choose any. Set it for services
+     * in your own network (journal 4132).
+     */
     FETCH_NETWORKS("fetch.networks"),
     TOKEN("auth.token", Kind.SECRET),
     ACCESS_KEY("auth.access_key"),

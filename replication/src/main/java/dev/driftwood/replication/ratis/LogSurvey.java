@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * <p>Why this is safe. Entries up to the state's are not needed. Later ones are, and if anything shows that the log once went
  * beyond the {@link #end} of those that can be read, it has a {@link #gap}, and must not be opened. All that goes unasked is the
- * beginning of a last entry. Should that have been a saved one, the witnesses know of it, or else the {@link SavedMark} does.
+ * beginning of a last entry. Should that have been a saved one, the witnesses know of it, or else the {@link SoleVoterCommitMark} does.
  */
 public final class LogSurvey {
     private final RaftLogFolder folder;

@@ -33,7 +33,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
  * UUID/current/raft-meta        the term and the vote: see VoteFile
  * UUID/current/raft-meta.conf   the last configuration applied
  * UUID/current/log_*            the log's segments: see SegmentFile
- * UUID/current/saved            how far a sole voter's log must reach: see SavedMark
+ * UUID/current/saved            how far a sole voter's log must reach: see SoleVoterCommitMark
  * UUID/parity/                  what restores a sole voter's last segments: see LogParity
  * </pre>
  */
@@ -185,6 +185,12 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
+    /** Whether a segment or its parity may have this entry or an earlier one. */
+    public boolean hasFileUpTo(long index) throws IOException {
+        return segmentsInOrder().stream().anyMatch(segment -> segment.first() <= index)
+                || FileTree.namesIn(parity()).stream().anyMatch(name -> LogParity.firstCoveredBy(name) <= index);
+    }
+
     public Optional<Path> openSegment() throws IOException {
         return segments().stream()
                 .filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))
@@ -219,8 +225,8 @@ public record RaftLogFolder(GroupId group, Path root) {
         return root.resolve(RatisConversions.groupId(group).getUuid().toString());
     }
 
-    SavedMark savedMark() {
-        return new SavedMark(current().resolve("saved"));
+    SoleVoterCommitMark savedMark() {
+        return new SoleVoterCommitMark(current().resolve("saved"));
     }
 
     /** @throws DamagedReplicaException if the disk cannot read it */

@@ -10,7 +10,7 @@ import org.apache.ratis.server.RaftServer;
 /**
  * Among several voters an entry is committed only by replies, which wait for the witnesses. A group's only voter needs no
  * reply, so Ratis commits its entries as soon as they are synced. They count only once they are applied, which waits for
- * the witnesses here, and for the {@link SavedMark}. So no state, and nothing that reads one, is ever ahead of them.
+ * the witnesses here, and for the {@link SoleVoterCommitMark}. So no state, and nothing that reads one, is ever ahead of them.
  */
 final class SoleVoterCommitGuard {
     private static final Duration PATIENCE = Duration.ofMillis(100);
@@ -19,11 +19,15 @@ final class SoleVoterCommitGuard {
     private final RaftServer.Division division;
     private final ReplicaDatabase state;
     private final VoteGuard voteGuard;
-    private final SavedMark mark;
+    private final SoleVoterCommitMark mark;
     private volatile long witnessed = -1;
 
     SoleVoterCommitGuard(
-            NodeId self, RaftServer.Division division, ReplicaDatabase state, VoteGuard voteGuard, SavedMark mark) {
+            NodeId self,
+            RaftServer.Division division,
+            ReplicaDatabase state,
+            VoteGuard voteGuard,
+            SoleVoterCommitMark mark) {
         this.mark = mark;
         this.self = self;
         this.division = division;

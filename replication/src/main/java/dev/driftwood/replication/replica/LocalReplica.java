@@ -74,6 +74,7 @@ public final class LocalReplica implements Replica {
     private final ReadBarrier barrier;
     private final LeaderTransferPrecheck rehearsal;
     private final LogCompaction compaction;
+    private final ReplicaPurge purge;
     private final LogParity logParity;
     private final SnapshotReceiver snapshots;
     private final StateVerifier verifier;
@@ -130,6 +131,7 @@ public final class LocalReplica implements Replica {
         barrier = new ReadBarrier(host, folder.group(), raft, terms);
         rehearsal = new LeaderTransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, logParity, host.reserve());
+        purge = new ReplicaPurge(folder, state, raft, compaction, MonotonicClock.SYSTEM);
         snapshots = new SnapshotReceiver(host, folder, MonotonicClock.SYSTEM);
         commits = Timer.builder("driftwood.consensus.commit")
                 .description("From appending an entry at its leader to having applied it")
@@ -180,6 +182,15 @@ public final class LocalReplica implements Replica {
         return state.files().wastedBytes();
     }
 
+    @Override
+    public void purge(long erasure) {
+        purge.askFor(erasure, applied().getIndex());
+    }
+
+    void advancePurge() throws NotApplied {
+        purge.advance();
+    }
+
     /** Has its machine answer a query from the state as it is. */
     public ByteString answer(Command query) throws NotApplied {
         return state.readAndCache(query.getMachine(), readerOf(query));
@@ -221,7 +232,7 @@ public final class LocalReplica implements Replica {
         return hasBadSegment;
     }
 
-    /** Whether its state is of no use, until it has been {@linkplain ReplicaMender mended}. */
+    /** Whether its state is of no use, until it has been {@linkplain DamagedReplicaRepair mended}. */
     public boolean isDamaged() {
         return state.isDamaged() || raft.lacksState();
     }
@@ -433,7 +444,7 @@ public final class LocalReplica implements Replica {
         }
         // Any other replica may have lost the same row, without knowing it either.
         if (applied().getIndex() >= raft.end().index()) {
-            return new TrialRun(state, host.machines(), this::append).commit(batch);
+            return new CommandDryRun(state, host.machines(), this::append).commit(batch);
         }
         return state.bearsDamage()
                 ? CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " has entries to apply"))

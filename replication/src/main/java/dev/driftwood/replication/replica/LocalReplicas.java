@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * replica does not vote until it has caught up with its {@link PriorIncarnation}.
  *
  * <p>A replica whose files cannot be used is <em>unreadable</em>. It stays closed and unchanged, as if its node were down, until the
- * {@link ReplicaMender} gets it back.
+ * {@link DamagedReplicaRepair} gets it back.
  */
 public final class LocalReplicas implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(LocalReplicas.class);

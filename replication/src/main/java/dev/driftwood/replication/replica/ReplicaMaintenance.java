@@ -84,7 +84,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final Inquiry inquiry;
-    private final ReplicaMender mender;
+    private final DamagedReplicaRepair mender;
     private final Map<GroupId, Deadline> calledFor = new ConcurrentHashMap<>();
     private final Set<GroupId> onErrand = ConcurrentHashMap.newKeySet();
     private final Semaphore wakeUp = new Semaphore(0);
@@ -103,7 +103,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         this.host = host;
         this.replicas = replicas;
         this.inquiry = inquiry;
-        this.mender = new ReplicaMender(host, replicas, MonotonicClock.SYSTEM, this::guard);
+        this.mender = new DamagedReplicaRepair(host, replicas, MonotonicClock.SYSTEM, this::guard);
     }
 
     public void start() {
@@ -215,6 +215,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             if (!stopping && replica.raft().isRunning() && !replica.state().isDamaged()) {
                 guard(() -> replica.compaction().runIfDue(host.liveness().hasSlowDisk(host.self())));
                 guard(replica::extendParity);
+                guard(replica::advancePurge);
             }
         }
     }

@@ -9,7 +9,7 @@ import java.util.Map;
  * Gives up a damaged replica, once another leads that has checked every byte of its own state. Until then it may have the only
  * copy of some row or entry. So one that can run goes on voting and acknowledging, and may even lead for long enough to pass its log on.
  */
-record ReplicaRebuild(LocalReplicas replicas, OtherHolders others) {
+record ReplicaRebuild(LocalReplicas replicas, PeerSalvageClient others) {
     /** Returns false if there is no such leader. */
     boolean run() throws IOException {
         for (Map.Entry<NodeId, Status> holder : others.soundOnes().entrySet()) {

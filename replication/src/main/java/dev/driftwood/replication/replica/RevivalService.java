@@ -24,7 +24,7 @@ import dev.driftwood.replication.wire.Restart;
 import dev.driftwood.replication.wire.RevivalRecord;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
-import dev.driftwood.replication.witness.BanCheck;
+import dev.driftwood.replication.witness.RevivalBanCheck;
 import dev.driftwood.replication.witness.WitnessProtocol;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,7 +52,7 @@ public final class RevivalService {
 
     private final ReplicaHost host;
     private final LocalReplicas replicas;
-    private final StoredCopies copies;
+    private final ReplicaCopyInventory copies;
     private final CopyVerifier verifier = new CopyVerifier();
     private final MonotonicClock clock;
 
@@ -68,12 +68,12 @@ public final class RevivalService {
         this.clock = clock;
         this.host = host;
         this.replicas = replicas;
-        this.copies = new StoredCopies(host, replicas);
+        this.copies = new ReplicaCopyInventory(host, replicas);
         this.file = new ChecksummedFile(host.identity().dataDir().resolve("revival"), FORMAT);
         adopt(RevivalRecord.parseFrom(file.read().orElse(new byte[0])));
         file.mend();
-        host.transport().refuseCallsFrom(this::turnsAway, BanCheck.IS_BANNED);
-        host.transport().serve(BanCheck.IS_BANNED, (_, caller) -> BoolValue.of(banned.contains(caller.node())));
+        host.transport().refuseCallsFrom(this::turnsAway, RevivalBanCheck.IS_BANNED);
+        host.transport().serve(RevivalBanCheck.IS_BANNED, (_, caller) -> BoolValue.of(banned.contains(caller.node())));
     }
 
     public Set<NodeId> banned() {

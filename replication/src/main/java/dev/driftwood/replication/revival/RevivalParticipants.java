@@ -14,7 +14,7 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
-import dev.driftwood.replication.witness.BanCheck;
+import dev.driftwood.replication.witness.RevivalBanCheck;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ import java.util.function.Predicate;
  * @param present where each node answered. Some may have yet to join
  */
 record RevivalParticipants(ClusterMap map, Map<NodeId, Address> present, Set<NodeId> banned) {
-    private static final Duration TIMEOUT = BanCheck.LONGEST_UNNOTICED_PAUSE;
+    private static final Duration TIMEOUT = RevivalBanCheck.LONGEST_UNNOTICED_PAUSE;
 
     /** A busy node can miss one. An operator who is told that it is silent might give its disk up. */
     private static final int ROLL_CALLS = 3;

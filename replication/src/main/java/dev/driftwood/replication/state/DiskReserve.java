@@ -67,8 +67,8 @@ public final class DiskReserve {
     private final long criticalBytes;
     private volatile long lastUsableBytes;
     private volatile int replicas = 1;
-    private final Ballast ballast;
-    private final Ballast lastBallast;
+    private final DiskBallastFile ballast;
+    private final DiskBallastFile lastBallast;
     private final Path folder;
     private volatile boolean full;
     private volatile Deadline nextLook = Deadline.after(Duration.ZERO);
@@ -80,8 +80,8 @@ public final class DiskReserve {
         this.folder = folder;
         reserveBytes = sizeOn(folder, configuredBytes);
         criticalBytes = Math.min(reserveBytes, CRITICAL_BELOW_BYTES);
-        ballast = new Ballast(folder.resolve("ballast"), BALLAST_BYTES);
-        lastBallast = new Ballast(folder.resolve("last-ballast"), LAST_BALLAST_BYTES);
+        ballast = new DiskBallastFile(folder.resolve("ballast"), BALLAST_BYTES);
+        lastBallast = new DiskBallastFile(folder.resolve("last-ballast"), LAST_BALLAST_BYTES);
         lastUsableBytes = usableBytes();
         if (ballast.missingBytes() + lastBallast.missingBytes() > 0) {
             full = true;

@@ -406,6 +406,20 @@ public final class ReplicaDatabase implements AutoCloseable {
         return new Export(new Still());
     }
 
+    /** Work on its folder, which may belong to another state once this one has closed. */
+    public interface FolderWork {
+        void run() throws IOException;
+    }
+
+    public void whileOpen(FolderWork work) throws IOException, NotApplied {
+        handle.acquire();
+        try {
+            work.run();
+        } finally {
+            handle.release();
+        }
+    }
+
     Lock lockAgainstClosing() {
         return handle.readLock();
     }

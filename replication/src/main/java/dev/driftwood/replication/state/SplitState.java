@@ -1,10 +1,10 @@
 package dev.driftwood.replication.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.CompletedSplit;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
@@ -208,11 +208,7 @@ public record SplitState(Family family) {
     }
 
     private static SplitStep stepIn(Command command) {
-        try {
-            return SplitStep.parseFrom(command.getBody());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a step of a split is unreadable", e);
-        }
+        return Messages.parse(SplitStep.parser(), command.getBody());
     }
 
     private static Command command(SplitStep.Builder step) {

@@ -43,14 +43,15 @@ final class BootRecord {
     Ledger notingCopy(Ledger found) {
         boolean isCopy = found.getCounter() > 0
                 && lastRound(found).isEmpty()
-                && (node.isCopy(OwnLedger.FILE, found.getBirthmark()) || found.getCounter() < node.counterOutside());
+                && (node.isCopy(DiskGenerationFile.FILE, found.getBirthmark())
+                        || found.getCounter() < node.counterOutside());
         return isCopy
                 ? found.toBuilder()
                         .clearBirthmark()
                         .setCopies(found.getCopies() + 1)
                         .build()
                 : found.toBuilder()
-                        .setBirthmark(node.birthmarkOf(OwnLedger.FILE))
+                        .setBirthmark(node.birthmarkOf(DiskGenerationFile.FILE))
                         .build();
     }
 

@@ -45,8 +45,8 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     private final MapCache maps;
     private final List<Address> seeds;
     private final Supplier<List<Progress>> replicas;
-    private final UntilRebootFile bootFile;
-    private final OutsideCounter outsideCounter;
+    private final BootScopedFile bootFile;
+    private final DiskRollbackCounter outsideCounter;
     private final Map<String, DoubleBufferedFile> registers = new ConcurrentHashMap<>();
 
     /** Shared by whatever runs the protocol's code, so that closing can wait for its writes. */
@@ -66,10 +66,10 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
         this.maps = maps;
         this.seeds = settings.seeds();
         this.replicas = replicas;
-        this.bootFile = new UntilRebootFile(identity.id());
+        this.bootFile = new BootScopedFile(identity.id());
         Files.createDirectories(identity.stateDir().resolve(WitnessService.FOLDER));
         ChecksummedFile.syncFolder(identity.stateDir());
-        this.outsideCounter = new OutsideCounter(settings.outsideCounter(), identity.id());
+        this.outsideCounter = new DiskRollbackCounter(settings.outsideCounter(), identity.id());
         identity.onRetirement(() -> {
             isOpen = false;
             synchronized (bootFile) {
@@ -244,7 +244,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void sync(String file, byte[] value, Runnable onSynced) {
-        if (file.equals(OwnLedger.FILE)) {
+        if (file.equals(DiskGenerationFile.FILE)) {
             transport.ownDisk().time(() -> write(file, value));
         } else {
             write(file, value);

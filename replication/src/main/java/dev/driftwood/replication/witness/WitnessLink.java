@@ -16,6 +16,11 @@ final class WitnessLink {
     /** A standby is sent the first round after this time, or after {@link #SLOW_AFTER} while it is not answering. */
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(3800);
 
+    /** A witness that took longer to confirm a round has no sync to spare, and is a witness of up to 18 disks. */
+    private static final Duration OVERWORKED_AFTER = Duration.ofMillis(250);
+
+    private static final Duration REST = Duration.ofSeconds(10);
+
     /** A route goes on without a call that has taken this long, since it may have been dropped. Its answer still counts. */
     private static final Duration GIVEN_UP_AFTER = WitnessProtocol.LEASE.dividedBy(2);
 
@@ -29,6 +34,7 @@ final class WitnessLink {
     boolean isStarved;
 
     private long absenceCountsFrom;
+    private boolean isOverworked;
 
     /** One way to reach the witness. */
     static final class Route {
@@ -84,6 +90,17 @@ final class WitnessLink {
     void noteConfirmation(long round, long now) {
         confirmed = Math.max(confirmed, round);
         absenceCountsFrom = now;
+        isOverworked = round < direct.sentRound || now - direct.sentAt > OVERWORKED_AFTER.toNanos();
+    }
+
+    /** Whether it should be sent only a round that cannot do without it. One that has fallen silent since is looked for as usual. */
+    boolean isResting(long now) {
+        return isOverworked && now - direct.sentAt < REST.toNanos() && now - absenceCountsFrom < 2 * REST.toNanos();
+    }
+
+    /** One that still owes an answer may be the reason why a round is overdue. */
+    boolean isQuickAndFree() {
+        return !isOverworked && confirmed > 0 && direct.isIdleAndSound();
     }
 
     /** A disk without a lease may itself be the one that is cut off. */

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * never accused, because it tells others only of what it has already synced. A missing entry accuses nobody, since a later
  * leader may have cut it off, or it may have rotted: that replica only supports no candidate who lacks it.
  * An acknowledgement of entries that are committed already never counts, and is only {@linkplain #tellLater told later}.
- * That takes the witnesses' own disks to be current, so one that is a copy, as its {@link FileIdentity} or {@link OutsideCounter} shows, counts for no more than a lost one.
+ * That takes the witnesses' own disks to be current, so one that is a copy, as its {@link FileIdentity} or {@link DiskRollbackCounter} shows, counts for no more than a lost one.
  * None of this depends on which nodes the witnesses are, on the map being fresh, or on any clock.
  *
  * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
@@ -94,7 +94,7 @@ public final class WitnessProtocol {
     public WitnessProtocol(WitnessEnvironment node) {
         this.node = node;
         this.boot = new BootRecord(node);
-        this.foundLedger = boot.notingCopy(OwnLedger.read(node));
+        this.foundLedger = boot.notingCopy(DiskGenerationFile.read(node));
         this.peers = new PeerProgressCache(node::nanoTime);
         this.service = new WitnessService(node, peers, boot, foundLedger, this::replicasAsPeer, this::isCleared);
         this.reporter = new WitnessReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);

@@ -4,7 +4,7 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.wire.Ledger;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.Testimony;
-import dev.driftwood.replication.witness.OwnPromises.Promise;
+import dev.driftwood.replication.witness.ReplicaPromises.Promise;
 import dev.driftwood.replication.witness.WitnessRounds.Round;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,11 +28,11 @@ final class WitnessReporter implements WitnessRounds.Owner {
 
     private final WitnessEnvironment node;
     private final BootRecord boot;
-    private final OwnLedger ledger;
+    private final DiskGenerationFile ledger;
     private final WitnessRounds rounds;
     private final WitnessMembership members;
     private final BooleanSupplier isNeeded;
-    private final OwnPromises promises = new OwnPromises();
+    private final ReplicaPromises promises = new ReplicaPromises();
 
     private volatile boolean hasNews;
 
@@ -57,7 +57,7 @@ final class WitnessReporter implements WitnessRounds.Owner {
         this.boot = boot;
 
         this.isNeeded = isNeeded;
-        ledger = new OwnLedger(node, saved);
+        ledger = new DiskGenerationFile(node, saved);
         rounds = new WitnessRounds(node, this, ledger, saved, peers, goneForGood);
         members = rounds.members();
         lastLedgerAt = node.nanoTime() - IDLE_INTERVAL.toNanos();

@@ -17,6 +17,7 @@ import java.util.TreeMap;
  *
  * <p>Every round goes to the <em>primaries</em>: the write quorum that has lately been quickest, so that a slow witness
  * delays only one. The others are on <em>standby</em>. They hear of a round every few seconds, and of any that is overdue.
+ * But one that is slow to confirm is left to rest while the quick ones are a write quorum.
  */
 final class WitnessRoundSender {
 
@@ -84,11 +85,15 @@ final class WitnessRoundSender {
         Optional<Address> relay = needsRelay
                 ? peers.lastHeardFrom().flatMap(node.map()::member).map(peer -> node.locate(peer.id(), peer.address()))
                 : Optional.empty();
+        boolean hasQuickQuorum =
+                round.configuration().isWriteQuorum(witness -> link(witness).isQuickAndFree(), goneForGood);
         boolean hasCalled = false;
         for (var each : round.configuration().audience(node.map()).entrySet()) {
             NodeId witness = each.getKey();
             WitnessLink link = link(witness);
-            if (!round.primaries().contains(witness) && !round.isForAll() && !link.isDueAsStandby(now)) {
+            boolean isOnStandby = !round.primaries().contains(witness);
+            if (isOnStandby
+                    && ((hasQuickQuorum && link.isResting(now)) || !(round.isForAll() || link.isDueAsStandby(now)))) {
                 continue;
             }
             Address address = node.locate(witness, each.getValue());

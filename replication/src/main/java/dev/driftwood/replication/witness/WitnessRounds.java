@@ -44,7 +44,7 @@ final class WitnessRounds {
 
     private final WitnessEnvironment node;
     private final Owner owner;
-    private final OwnLedger ledger;
+    private final DiskGenerationFile ledger;
     private final WitnessMembership members;
     private final DiskLease lease;
     private final WitnessRoundSender sender;
@@ -64,7 +64,7 @@ final class WitnessRounds {
     WitnessRounds(
             WitnessEnvironment node,
             Owner owner,
-            OwnLedger ledger,
+            DiskGenerationFile ledger,
             Ledger saved,
             PeerProgressCache peers,
             Supplier<Set<NodeId>> goneForGood) {
@@ -118,7 +118,7 @@ final class WitnessRounds {
     }
 
     /** Any promise that is made after this needs the next round. */
-    Testimony testify(Round round, OwnPromises promises) {
+    Testimony testify(Round round, ReplicaPromises promises) {
         lastRound = round.number();
         if (stamps.size() < MOST_STAMPS) {
             stamps.put(lastRound, node.nanoTime());

@@ -37,14 +37,14 @@ public final class Witnesses implements AutoCloseable {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(800);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
-    /** @param outsideCounter a file outside the data folder: see {@link OutsideCounter} */
+    /** @param outsideCounter a file outside the data folder: see {@link DiskRollbackCounter} */
     public record Settings(List<Address> seeds, Path outsideCounter) {}
 
     private final Identity identity;
     private final RealWitnessEnvironment node;
     private final WitnessProtocol protocol;
     private final RefusedPeers refusedPeers;
-    private final BanCheck banCheck;
+    private final RevivalBanCheck banCheck;
     private final PeriodicTask watch = new PeriodicTask("witness-wait", WATCH_INTERVAL, this::attendToWait);
 
     // Only the periodic task's thread uses these two.
@@ -61,11 +61,11 @@ public final class Witnesses implements AutoCloseable {
             MonotonicClock clock)
             throws IOException {
         this.identity = identity;
-        this.banCheck = BanCheck.of(identity, transport, maps, clock);
+        this.banCheck = RevivalBanCheck.of(identity, transport, maps, clock);
         this.refusedPeers = transport.refusedPeers();
         this.node = new RealWitnessEnvironment(identity, transport, maps, settings, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
-        node.create(OwnLedger.FILE);
+        node.create(DiskGenerationFile.FILE);
         this.protocol = new WitnessProtocol(node);
         node.serve(protocol.service());
         new WitnessAdmin(transport).serve(this);
@@ -237,7 +237,7 @@ public final class Witnesses implements AutoCloseable {
     }
 
     String adviceOn(WitnessWait wait) {
-        return WaitAdvice.of(
+        return WitnessWaitAdvice.of(
                 identity.id(),
                 wait,
                 witness -> node.map().member(witness).flatMap(member -> refusedPeers.reasonFor(member.address())));

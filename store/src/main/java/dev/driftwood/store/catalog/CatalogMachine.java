@@ -2,10 +2,9 @@ package dev.driftwood.store.catalog;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
@@ -37,7 +36,7 @@ public final class CatalogMachine implements ReplicatedMachine {
 
     @Override
     public ByteString apply(ByteString command, Table table, ApplyContext context) {
-        CatalogInstall install = parse(CatalogInstall.parser(), command);
+        CatalogInstall install = Messages.parse(CatalogInstall.parser(), command);
         CatalogState.Builder state = revisionsIn(table);
         boolean isExpected = install.getExpectedRevisionsMap().entrySet().stream()
                         .allMatch(expected -> state.getRevisions(expected.getKey()) == expected.getValue())
@@ -74,10 +73,10 @@ public final class CatalogMachine implements ReplicatedMachine {
         CatalogState.Builder state = revisionsIn(table)
                 .setLeastNewRevision(RecoveryEpoch.of(context.index()).firstIndex());
         int bytes = 0;
-        for (int number : parse(CatalogQuery.parser(), query).getWantedList()) {
+        for (int number : Messages.parse(CatalogQuery.parser(), query).getWantedList()) {
             if (bytes < CatalogPartition.BATCH_BYTES && state.getRevisions(number) > 0) {
                 ByteString segment = table.get(keyOf(number)).orElseThrow();
-                state.addSegments(parse(CatalogSegment.parser(), segment));
+                state.addSegments(Messages.parse(CatalogSegment.parser(), segment));
                 bytes += segment.size();
             }
         }
@@ -97,7 +96,7 @@ public final class CatalogMachine implements ReplicatedMachine {
 
     private static CatalogState.Builder revisionsIn(TableView table) {
         return table.get(REVISIONS)
-                .map(saved -> parse(CatalogState.parser(), saved).toBuilder())
+                .map(saved -> Messages.parse(CatalogState.parser(), saved).toBuilder())
                 .orElseGet(() -> CatalogState.newBuilder()
                         .addAllRevisions(Collections.nCopies(CatalogPartition.COUNT, 0L))
                         .addAllTags(Collections.nCopies(CatalogPartition.COUNT, 0L)));
@@ -105,13 +104,5 @@ public final class CatalogMachine implements ReplicatedMachine {
 
     private static ByteString keyOf(int number) {
         return ByteString.copyFromUtf8("segment/" + number);
-    }
-
-    static <T> T parse(Parser<T> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a message of the catalog is malformed", e);
-        }
     }
 }

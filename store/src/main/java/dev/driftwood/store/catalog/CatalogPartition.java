@@ -1,6 +1,6 @@
 package dev.driftwood.store.catalog;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.store.wire.CatalogEntries;
 import dev.driftwood.store.wire.CatalogSegment;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,12 +31,11 @@ record CatalogPartition(int number, long revision, long tag, CatalogEntries entr
     }
 
     static CatalogPartition of(CatalogSegment wire) {
-        try {
-            return new CatalogPartition(
-                    wire.getNumber(), wire.getRevision(), wire.getTag(), CatalogEntries.parseFrom(wire.getEntries()));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("segment " + wire.getNumber() + " of the catalog is malformed", e);
-        }
+        return new CatalogPartition(
+                wire.getNumber(),
+                wire.getRevision(),
+                wire.getTag(),
+                Messages.parse(CatalogEntries.parser(), wire.getEntries()));
     }
 
     /** The same entries, as the first revision of a later era. */

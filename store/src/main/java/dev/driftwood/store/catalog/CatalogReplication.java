@@ -6,6 +6,7 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.GroupFailure;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.GroupRecipient;
@@ -150,7 +151,7 @@ final class CatalogReplication {
 
     /** Returns false if one of the command's conditions did not hold. */
     boolean install(GroupRecipient group, CatalogInstall command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return CatalogMachine.parse(
+        return Messages.parse(
                         BoolValue.parser(), groups.propose(group, CatalogMachine.ID, command.toByteString(), deadline))
                 .getValue();
     }
@@ -183,7 +184,7 @@ final class CatalogReplication {
 
     private CatalogState query(GroupRecipient group, List<Integer> wanted, Deadline deadline) throws NotApplied {
         CatalogQuery query = CatalogQuery.newBuilder().addAllWanted(wanted).build();
-        return CatalogMachine.parse(
+        return Messages.parse(
                 CatalogState.parser(), groups.query(group, CatalogMachine.ID, query.toByteString(), deadline));
     }
 }

@@ -1,8 +1,8 @@
 package dev.driftwood.store.catalog;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.store.wire.CatalogEntry;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.time.Instant;
@@ -32,14 +32,10 @@ public record CatalogSection<T extends MessageLite>(String name, Parser<T> parse
     }
 
     Entry<T> decode(String entryName, CatalogEntry stored) {
-        try {
-            return new Entry<>(
-                    entryName,
-                    parser.parseFrom(stored.getValue()),
-                    stored.getRevision(),
-                    Instant.ofEpochMilli(stored.getModifiedMillis()));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the catalog's entry " + keyOf(entryName) + " is malformed", e);
-        }
+        return new Entry<>(
+                entryName,
+                Messages.parse(parser, stored.getValue()),
+                stored.getRevision(),
+                Instant.ofEpochMilli(stored.getModifiedMillis()));
     }
 }

@@ -12,11 +12,11 @@ import java.util.OptionalLong;
  * @param changes one for each key
  * @param inputs what the writer has read. No put or delete replaces a version that was made from a later state of one of these
  * @param causes the subscriptions whose deliveries led to these writes, by which the outbox stops a loop
- * @param turnHolder as in the writer's {@link KeyTurn}s, or 0
+ * @param turnHolder as in the writer's {@link KeyLock}s, or 0
  * @param inLine the append for which that holder has a place in a line, if any
  */
 public record ChangeSet(
-        List<Change> changes, Inputs inputs, List<Long> causes, long turnHolder, Optional<InLine> inLine) {
+        List<Change> changes, TransactionReadSet inputs, List<Long> causes, long turnHolder, Optional<InLine> inLine) {
     /** @param predictedSize what the key's size must be before the append, if that was predicted */
     public record InLine(ObjectName name, OptionalLong predictedSize) {}
 

@@ -9,17 +9,17 @@ public sealed interface CommitResult {
     /** @param writes has nothing for a key that was only checked */
     record Applied(Map<ObjectName, WriteResult.Written> writes) implements CommitResult {}
 
-    /** Every key has its row, so the round may be committed. */
+    /** Every key has its row, so the transaction may be committed. */
     record Staged() implements CommitResult {}
 
     /** The key is not as its writer read it, or is reserved for a rival. The changes must be worked out again. */
     record Conflict(ObjectName name) implements CommitResult {}
 
-    /** An older round has the key. This one must be aborted, and a later one may stage the same changes. */
+    /** An older transaction has the key. This one must be aborted, and a later one may stage the same changes. */
     record GaveWay(ObjectName name) implements CommitResult {}
 
     record Rejected(ObjectName name, WriteResult.Reason reason) implements CommitResult {}
 
-    /** The round has been settled, or is below its mark. */
+    /** The transaction has been settled, or is below its mark. */
     record Barred() implements CommitResult {}
 }

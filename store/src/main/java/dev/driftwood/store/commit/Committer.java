@@ -28,7 +28,7 @@ public final class Committer implements Commits {
     }
 
     /** Without lines, appends are applied in the order in which they arrive, and one that is early is a conflict. */
-    public Committer(ShardPort shards, WriteEncoder encoder, RoundHomes homes) {
+    public Committer(ShardPort shards, WriteEncoder encoder, TransactionDecider homes) {
         this(
                 shards,
                 encoder,
@@ -39,7 +39,7 @@ public final class Committer implements Commits {
                         deadline));
     }
 
-    public Committer(ShardPort shards, WriteEncoder encoder, RoundHomes homes, Lines lines) {
+    public Committer(ShardPort shards, WriteEncoder encoder, TransactionDecider homes, Lines lines) {
         this.lines = lines;
         this.shards = shards;
         this.encoder = encoder;
@@ -48,12 +48,12 @@ public final class Committer implements Commits {
 
     @Override
     public PreparedChanges prepare(ChangeSet set, Deadline deadline) {
-        var inputs = new InputVersions(set, rows, shards);
-        var kept = new KeptMetadata(set, rows, shards, deadline);
+        var inputs = new StaleOutputGuard(set, rows, shards);
+        var kept = new InheritedMetadata(set, rows, shards, deadline);
         Map<String, Long> bucketIds = set.inputs().bucketIds();
         WriteEncoder ofTheSet = encoder.forAllOf(set.changes(), deadline);
         boolean holdsReaders = set.inputs().checksListings();
-        List<ChangeSender.Pending> changes = shards.inParallel(set.changes(), change -> {
+        List<PreparedChanges.Pending> changes = shards.inParallel(set.changes(), change -> {
             WriteEncoder.Encoded encoded = ofTheSet.encode(change, set.causes(), deadline);
             inputs.noteIn(change.name(), encoded.write().setTurnHolder(set.turnHolder()));
             encoded.write().setHoldsReaders(holdsReaders);
@@ -64,9 +64,9 @@ public final class Committer implements Commits {
                     .ifPresent(append -> append.predictedSize()
                             .ifPresent(
                                     size -> encoded.write().getExpectedBuilder().setSize(size)));
-            return new ChangeSender.Pending(change.name(), change.name().hash(), encoded);
+            return new PreparedChanges.Pending(change.name(), change.name().hash(), encoded);
         });
-        return new ChangeSender(changes, inputs, shards, rows, this, lines);
+        return new PreparedChanges(changes, inputs, shards, rows, this, lines);
     }
 
     @Override
@@ -82,38 +82,40 @@ public final class Committer implements Commits {
     }
 
     @Override
-    public Map<ObjectName, WriteResult.Written> apply(Round round, Collection<ObjectName> names, Deadline deadline) {
-        return rows.apply(round, names, deadline);
+    public Map<ObjectName, WriteResult.Written> apply(
+            Transaction transaction, Collection<ObjectName> names, Deadline deadline) {
+        return rows.apply(transaction, names, deadline);
     }
 
     @Override
-    public void drop(Round round, Collection<ObjectName> names, Deadline deadline) {
-        var _ = rows.drop(round, names, deadline);
+    public void drop(Transaction transaction, Collection<ObjectName> names, Deadline deadline) {
+        var _ = rows.drop(transaction, names, deadline);
     }
 
     @Override
-    public void awaitRounds(ObjectName name, Deadline deadline) {
+    public void awaitTransactions(ObjectName name, Deadline deadline) {
         rows.newWait()
                 .awaitEnds(
-                        StagedRowConflicts.byRound(
+                        StagedRowConflicts.byTransaction(
                                 List.of(rows.lookUnresolved(name, deadline).getStaged())),
                         deadline);
     }
 
     @Override
-    public Optional<WriteResult.Written> settle(Round round, ObjectName name, long mark, Deadline deadline) {
+    public Optional<WriteResult.Written> settle(
+            Transaction transaction, ObjectName name, long mark, Deadline deadline) {
         return WriteResultCodec.written(
-                shards.propose(name.hash(), WriteCommands.settle(round.writeId(), mark), deadline));
+                shards.propose(name.hash(), WriteCommands.settle(transaction.writeId(), mark), deadline));
     }
 
     @Override
-    public Optional<Map<ObjectName, WriteResult.Written>> settleRound(
-            Round round, ObjectName deciding, List<ObjectName> names, long mark, Deadline deadline) {
-        Applied answer = shards.propose(deciding.hash(), WriteCommands.settle(round.writeId(), mark), deadline);
+    public Optional<Map<ObjectName, WriteResult.Written>> settleTransaction(
+            Transaction transaction, ObjectName deciding, List<ObjectName> names, long mark, Deadline deadline) {
+        Applied answer = shards.propose(deciding.hash(), WriteCommands.settle(transaction.writeId(), mark), deadline);
         return WriteResultCodec.written(answer)
                 .map(written -> Map.of(deciding, written))
                 .or(() -> answer.getWasRevived() && names.size() > 1
-                        ? Optional.of(rows.drop(round, names, deadline)).filter(made -> !made.isEmpty())
+                        ? Optional.of(rows.drop(transaction, names, deadline)).filter(made -> !made.isEmpty())
                         : Optional.empty());
     }
 
@@ -125,6 +127,8 @@ public final class Committer implements Commits {
     @Override
     public void fence(ReceiptSurvey survey, KeyHash shard, Deadline deadline) {
         var _ = shards.propose(
-                shard, Command.newBuilder().setFenceRounds(survey.rounds()).build(), deadline);
+                shard,
+                Command.newBuilder().setFenceRounds(survey.transactions()).build(),
+                deadline);
     }
 }

@@ -9,8 +9,8 @@ public final class OtherShardSilent extends Exception {
     private final long hash;
     private final String holding;
 
-    OtherShardSilent(Round round, StoreException silence) {
-        this(round.decider(), "another commit to one of its objects", silence);
+    OtherShardSilent(Transaction transaction, StoreException silence) {
+        this(transaction.decider(), "another commit to one of its objects", silence);
     }
 
     public OtherShardSilent(KeyHash shard, String holding, Exception silence) {

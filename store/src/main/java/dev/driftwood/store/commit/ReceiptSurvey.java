@@ -16,11 +16,11 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * A home's question to a shard after a revival: what is left there of what its rounds wrote?
+ * A home's question to a shard after a revival: what is left there of what its transactions wrote?
  *
  * @param homes the hashes that lead to that home
  * @param leastSeries it does not matter whether receipts of a lower one have expired
- * @param belowSeries only rounds of a lower series count
+ * @param belowSeries only transactions of a lower series count
  * @param leastSequence receipts with a lower one are not wanted
  * @param deadlines gives one for each call to a shard
  */
@@ -38,11 +38,11 @@ public record ReceiptSurvey(
     /** It may be called on several threads at once, and be told of a write more than once. */
     @FunctionalInterface
     public interface Visitor {
-        /** @param label as in the {@link ReceiptOrder} */
+        /** @param label as in the {@link ReceiptRequest} */
         void visit(ByteString label, List<Written> writes);
     }
 
-    FormerRounds rounds() {
+    FormerRounds transactions() {
         return FormerRounds.newBuilder()
                 .setFirstHome(homes.first())
                 .setLastHome(homes.last())
@@ -52,7 +52,7 @@ public record ReceiptSurvey(
 
     Answer run(ShardPort shards, StagedRowResolver rows, KeyHash shard, Visitor visitor) {
         ListReceipts.Builder query = ListReceipts.newBuilder()
-                .setOf(rounds())
+                .setOf(transactions())
                 .setLeastSeries(leastSeries)
                 .setLeastSequence(leastSequence);
         while (true) {

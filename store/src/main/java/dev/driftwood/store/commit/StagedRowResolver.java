@@ -3,7 +3,7 @@ package dev.driftwood.store.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.store.commit.RoundHomes.State;
+import dev.driftwood.store.commit.TransactionDecider.State;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.StagedRowConflicts;
@@ -27,24 +27,24 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Does with a row what its round's home says, for whoever meets it. Thread-safe.
+ * Does with a row what its transaction's home says, for whoever meets it. Thread-safe.
  *
- * <p><b>Why a read misses no committed write.</b> A round that was committed before the read began had staged all of its rows. So
- * the first look finds either the version or the row. The home then says that the round is committed, and the reader applies the
- * row, or that it is over, and so the row has been applied. Either way the reader looks again. A round that is still open, or that
+ * <p><b>Why a read misses no committed write.</b> A transaction that was committed before the read began had staged all of its rows. So
+ * the first look finds either the version or the row. The home then says that the transaction is committed, and the reader applies the
+ * row, or that it is over, and so the row has been applied. Either way the reader looks again. A transaction that is still open, or that
  * staged its row after the first look, commits after the read began. So such a reader neither waits nor looks for ever.
  *
- * <p><b>Why a listing holds at its round's commit.</b> No row can keep a range as it is. So a round that has listed stages all its rows,
- * and takes effect at a later moment at which a {@code ListingWatch} finds its pages true. Readers of its writes wait for its decision.
- * Otherwise a client could add to the range, and then read as if it had come before a round that has missed its addition.
+ * <p><b>Why a listing holds at its transaction's commit.</b> No row can keep a range as it is. So a transaction that has listed stages all its rows,
+ * and takes effect at a later moment at which a {@code ListingDeletionWatch} finds its pages true. Readers of its writes wait for its decision.
+ * Otherwise a client could add to the range, and then read as if it had come before a transaction that has missed its addition.
  */
 public final class StagedRowResolver {
     private final ShardPort shards;
-    private final RoundHomes homes;
+    private final TransactionDecider homes;
 
-    public StagedRowResolver(ShardPort shards, RoundHomes homes) {
+    public StagedRowResolver(ShardPort shards, TransactionDecider homes) {
         this.shards = shards;
-        this.homes = new RoundDeciders(shards, homes);
+        this.homes = new RoutingTransactionDecider(shards, homes);
     }
 
     /** For one writer. */
@@ -57,7 +57,7 @@ public final class StagedRowResolver {
         return locate(() -> lookUnresolved(name, deadline), deadline);
     }
 
-    /** Like {@link #look}, once the rounds that were about to write the key have ended. */
+    /** Like {@link #look}, once the transactions that were about to write the key have ended. */
     public Located lookAsWriter(ObjectName name, Deadline deadline) {
         Located first = lookUnresolved(name, deadline);
         List<RoundRows> writers = writersOf(first);
@@ -66,7 +66,7 @@ public final class StagedRowResolver {
     }
 
     private static List<RoundRows> writersOf(Located key) {
-        return StagedRowConflicts.byRound(List.of(StagedRowConflicts.seenByAReader(key.getStaged())));
+        return StagedRowConflicts.byTransaction(List.of(StagedRowConflicts.seenByAReader(key.getStaged())));
     }
 
     Located lookUnresolved(ObjectName name, Deadline deadline) {
@@ -94,15 +94,15 @@ public final class StagedRowResolver {
     }
 
     /**
-     * Like {@link #scanAsWriter}, for a round that has rows itself. Of two such rounds at least one meets the other's rows. It waits
+     * Like {@link #scanAsWriter}, for a transaction that has rows itself. Of two such transactions at least one meets the other's rows. It waits
      * only for younger ones, so none wait in a circle.
      *
-     * @param giveWay is called if an older round that is still open could change the page
+     * @param giveWay is called if an older transaction that is still open could change the page
      */
-    public Scanned scanAsRound(
-            Round own, Runnable giveWay, Scan request, Function<Scan, Scanned> look, Deadline deadline) {
+    public Scanned scanAsTransaction(
+            Transaction own, Runnable giveWay, Scan request, Function<Scan, Scanned> look, Deadline deadline) {
         return scan(request, look, rows -> {
-            Round theirs = Round.of(rows.getRound());
+            Transaction theirs = Transaction.of(rows.getRound());
             if (theirs.equals(own)) {
                 return State.OPEN;
             }
@@ -143,16 +143,16 @@ public final class StagedRowResolver {
         if (rows.getHoldsReaders()) {
             return newWait().awaitEndAsReader(rows, deadline);
         }
-        State state = homes.stateOf(Round.of(rows.getRound()), deadline);
+        State state = homes.stateOf(Transaction.of(rows.getRound()), deadline);
         if (state == State.COMMITTED) {
             conclude(rows, state, deadline);
         }
         return state;
     }
 
-    /** Applies or drops the rows unless their round is open, and returns its state. */
+    /** Applies or drops the rows unless their transaction is open, and returns its state. */
     public State resolve(RoundRows rows, Deadline deadline) {
-        State state = homes.stateOf(Round.of(rows.getRound()), deadline);
+        State state = homes.stateOf(Transaction.of(rows.getRound()), deadline);
         conclude(rows, state, deadline);
         return state;
     }
@@ -162,23 +162,25 @@ public final class StagedRowResolver {
                 rows.getNamesList().stream().map(ObjectName::ofStored).toList();
         switch (state) {
             case OPEN -> {}
-            case COMMITTED -> apply(Round.of(rows.getRound()), names, deadline);
-            case OVER -> drop(Round.of(rows.getRound()), names, deadline);
+            case COMMITTED -> apply(Transaction.of(rows.getRound()), names, deadline);
+            case OVER -> drop(Transaction.of(rows.getRound()), names, deadline);
         }
     }
 
-    Map<ObjectName, WriteResult.Written> apply(Round round, Collection<ObjectName> names, Deadline deadline) {
-        return send(round, names, Command.Builder::setApplyRows, deadline);
+    Map<ObjectName, WriteResult.Written> apply(
+            Transaction transaction, Collection<ObjectName> names, Deadline deadline) {
+        return send(transaction, names, Command.Builder::setApplyRows, deadline);
     }
 
     /** Returns the versions of the rows that had been applied. */
-    Map<ObjectName, WriteResult.Written> drop(Round round, Collection<ObjectName> names, Deadline deadline) {
-        return send(round, names, Command.Builder::setDropRows, deadline);
+    Map<ObjectName, WriteResult.Written> drop(
+            Transaction transaction, Collection<ObjectName> names, Deadline deadline) {
+        return send(transaction, names, Command.Builder::setDropRows, deadline);
     }
 
     /** A shard always does the first key of a command, since the command went by that key's hash. */
     private Map<ObjectName, WriteResult.Written> send(
-            Round round,
+            Transaction transaction,
             Collection<ObjectName> names,
             BiFunction<Command.Builder, RoundRows, Command.Builder> kind,
             Deadline deadline) {
@@ -190,7 +192,8 @@ public final class StagedRowResolver {
                     name -> shards.shardOf(name.hash()),
                     name -> name.toString().getBytes(UTF_8).length);
             List<Applied> answers = shards.inParallel(batches, batch -> {
-                Command.Builder command = kind.apply(Command.newBuilder(), WriteCommands.rowsOf(round.toWire(), batch));
+                Command.Builder command =
+                        kind.apply(Command.newBuilder(), WriteCommands.rowsOf(transaction.toWire(), batch));
                 return shards.propose(batch.getFirst().hash(), command.build(), deadline);
             });
             for (int i = 0; i < batches.size(); i++) {

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.commit.RoundHomes.State;
+import dev.driftwood.store.commit.TransactionDecider.State;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.StagedRowConflicts;
@@ -21,10 +21,10 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * One writer's wait for the rows and reservations in its way. It never waits for a dead writer for long: it aborts a round that
- * stays open, and passes a reservation that outlasts every lease. A round waits only for younger ones, so no rounds wait in a circle.
+ * One writer's wait for the rows and reservations in its way. It never waits for a dead writer for long: it aborts a transaction that
+ * stays open, and passes a reservation that outlasts every lease. A transaction waits only for younger ones, so no transactions wait in a circle.
  *
- * <p>A writer that later rounds could pass for ever reserves its key. That is one that meets rows which overlap, and one that has no rows
+ * <p>A writer that later transactions could pass for ever reserves its key. That is one that meets rows which overlap, and one that has no rows
  * of its own, and so no age to get its way by, and has been passed once.
  */
 public final class StagedRowWait {
@@ -34,15 +34,15 @@ public final class StagedRowWait {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
 
     private final ShardPort shards;
-    private final RoundHomes homes;
+    private final TransactionDecider homes;
     private final StagedRowResolver rows;
-    private Duration patienceWithReservations = KeyTurn.LONGEST_LEASE;
+    private Duration patienceWithReservations = KeyLock.LONGEST_LEASE;
     private boolean hasWaited;
 
     /** @param write is changed, if it needs another form to get past */
     public record Blocked(Write.Builder write, KeyRows by) {}
 
-    StagedRowWait(ShardPort shards, RoundHomes homes, StagedRowResolver rows) {
+    StagedRowWait(ShardPort shards, TransactionDecider homes, StagedRowResolver rows) {
         this.shards = shards;
         this.homes = homes;
         this.rows = rows;
@@ -51,13 +51,15 @@ public final class StagedRowWait {
     /**
      * Returns once the writes are worth sending again.
      *
-     * @param own the round that is staging them
-     * @return the key at which that round must give way instead
+     * @param own the transaction that is staging them
+     * @return the key at which that transaction must give way instead
      */
-    public Optional<ObjectName> makeWay(List<Blocked> writes, Optional<Round> own, Deadline deadline) {
+    public Optional<ObjectName> makeWay(List<Blocked> writes, Optional<Transaction> own, Deadline deadline) {
         Map<Boolean, List<RoundRows>> byPrecedence =
-                StagedRowConflicts.byRound(writes.stream().map(Blocked::by).toList()).stream()
-                        .collect(partitioningBy(theirs -> own.filter(Round.of(theirs.getRound())::isOlderThan)
+                StagedRowConflicts.byTransaction(
+                                writes.stream().map(Blocked::by).toList())
+                        .stream()
+                        .collect(partitioningBy(theirs -> own.filter(Transaction.of(theirs.getRound())::isOlderThan)
                                 .isPresent()));
         List<RoundRows> older = byPrecedence.getOrDefault(true, List.of());
         int open = shards.inParallel(older, theirs -> rows.resolve(theirs, deadline))
@@ -82,15 +84,15 @@ public final class StagedRowWait {
     }
 
     /** Returns once none of these rows is left. */
-    void awaitEnds(List<RoundRows> rounds, Deadline deadline) {
-        var _ = shards.inParallel(rounds, theirs -> awaitEnd(theirs, deadline));
+    void awaitEnds(List<RoundRows> transactions, Deadline deadline) {
+        var _ = shards.inParallel(transactions, theirs -> awaitEnd(theirs, deadline));
     }
 
     State awaitEnd(RoundRows theirs, Deadline deadline) {
         return awaitEnd(theirs, OPEN_ROUND_PATIENCE, deadline);
     }
 
-    /** A reader may poll, so it leaves the round as much time as it can spare. */
+    /** A reader may poll, so it leaves the transaction as much time as it can spare. */
     State awaitEndAsReader(RoundRows theirs, Deadline deadline) {
         return awaitEnd(
                 theirs,
@@ -99,12 +101,12 @@ public final class StagedRowWait {
     }
 
     private State awaitEnd(RoundRows theirs, Duration beforeAborting, Deadline deadline) {
-        Round round = Round.of(theirs.getRound());
+        Transaction transaction = Transaction.of(theirs.getRound());
         Deadline patience = Deadline.after(deadline.clock(), beforeAborting);
-        State state = homes.stateOf(round, deadline);
+        State state = homes.stateOf(transaction, deadline);
         for (int looks = 1; state == State.OPEN; looks++) {
             pause(looks, theirs.getNames(0), deadline);
-            state = patience.hasPassed() ? homes.abort(round, deadline) : homes.stateOf(round, deadline);
+            state = patience.hasPassed() ? homes.abort(transaction, deadline) : homes.stateOf(transaction, deadline);
         }
         rows.conclude(theirs, state, deadline);
         return state;

@@ -28,7 +28,7 @@ import java.util.stream.StreamSupport;
  * drafts/RANDOM               files that this process is writing, or deleting
  * scrubbed/                   the bookmarks of scrubbing and repair, on the main disk
  * disk-ID                     the {@link DiskLabel}, if the node has several disks
- * retired/                    on an extra disk, the {@link RetiredFiles}
+ * retired/                    on an extra disk, the {@link RetiredMemberFileLinks}
  * </pre>
  */
 final class BlobFolders {

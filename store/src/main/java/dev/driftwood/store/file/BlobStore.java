@@ -201,7 +201,8 @@ public final class BlobStore {
             // The source goes under the lock, or a repeated seal could check one file and move another into place.
             try (Closeable _ = () -> disk.calls.run(() -> Files.deleteIfExists(source))) {
                 if (!confirm(file, System::nanoTime)) {
-                    disk.calls.run(() -> DraftCheck.verify(disk.writers, source, file, () -> noteStepChecked(file)));
+                    disk.calls.run(
+                            () -> WrittenFileVerifier.verify(disk.writers, source, file, () -> noteStepChecked(file)));
                     place(file, disk, source, through);
                 }
             }

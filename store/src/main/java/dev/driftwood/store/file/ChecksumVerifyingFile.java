@@ -30,7 +30,7 @@ public final class ChecksumVerifyingFile {
     private final FrameLoader loader;
     private final BufferPool pool;
     private final LongSupplier since;
-    private final StoredSums sums;
+    private final StoredChecksumReader sums;
 
     /** @param since when the work that needs a read began, which is its place in the disk's queue */
     ChecksumVerifyingFile(Path path, StoredFile file, FrameLoader loader, LongSupplier since) {
@@ -39,7 +39,7 @@ public final class ChecksumVerifyingFile {
         this.loader = loader;
         this.pool = loader.pool();
         this.since = since;
-        this.sums = new StoredSums(file.getSize());
+        this.sums = new StoredChecksumReader(file.getSize());
     }
 
     /** Whether the range can be read without the disk. It makes no system call. */

@@ -22,7 +22,7 @@ record FileMover(BlobStore store, DiskSet disks) {
     private void move(StoredFile file, Disk to) throws IOException {
         try (var draft = new PartialFile(to, to.syncs.inBackground())) {
             store.openInBackground(file).copyTo(draft);
-            to.calls.run(() -> DraftCheck.verify(to.writers, draft.path(), file, () -> {}));
+            to.calls.run(() -> WrittenFileVerifier.verify(to.writers, draft.path(), file, () -> {}));
             store.underSealLock(file.getTicket(), () -> store.place(file, to, draft.path(), draft.syncs()));
         }
     }

@@ -38,17 +38,18 @@ record FrameLoader(
     }
 
     /** Queues new frames of one file, which are in order. */
-    void submit(List<Frame> frames, StoredSums sums, long since) {
+    void submit(List<Frame> frames, StoredChecksumReader sums, long since) {
         if (!frames.isEmpty()) {
             runsOf(frames, disk.requestBytes() / Frame.BYTES).forEach(run -> submitAsOne(run, sums, since));
         }
     }
 
-    void submitAsOne(List<Frame> run, StoredSums sums, long since) {
+    void submitAsOne(List<Frame> run, StoredChecksumReader sums, long since) {
         submitTo(new Place(disk, run.getFirst().path), elsewhere, run, sums, since);
     }
 
-    private void submitTo(Place place, Supplier<Iterator<Place>> others, List<Frame> run, StoredSums sums, long since) {
+    private void submitTo(
+            Place place, Supplier<Iterator<Place>> others, List<Frame> run, StoredChecksumReader sums, long since) {
         int bytes = (int) (run.getLast().end() - run.getFirst().offset);
         DiskScheduler.Read read = place.disk().submit(since, run.getFirst().offset, bytes, () -> {
             try {
@@ -66,7 +67,8 @@ record FrameLoader(
         run.forEach(frame -> frame.read = read);
     }
 
-    private void load(Path path, List<Frame> frames, StoredSums sums) throws IOException, InterruptedException {
+    private void load(Path path, List<Frame> frames, StoredChecksumReader sums)
+            throws IOException, InterruptedException {
         try (var file = opener.open(path)) {
             List<Frame> allocated = new ArrayList<>();
             for (Frame frame : frames) {
@@ -89,7 +91,7 @@ record FrameLoader(
         }
     }
 
-    private void read(List<Frame> run, DirectFile file, StoredSums sums) throws IOException {
+    private void read(List<Frame> run, DirectFile file, StoredChecksumReader sums) throws IOException {
         long start = run.getFirst().offset;
         long count = file.read(
                 start,
@@ -107,7 +109,7 @@ record FrameLoader(
     }
 
     /** A bad sector costs only its own block. */
-    private void readBlockByBlock(Frame frame, DirectFile file, StoredSums sums) throws IOException {
+    private void readBlockByBlock(Frame frame, DirectFile file, StoredChecksumReader sums) throws IOException {
         int[] stored = new int[(int) ChecksummedBlobFormat.blocks(frame.length)];
         for (int block = 0; block < stored.length; block++) {
             int start = block * BLOCK_BYTES;

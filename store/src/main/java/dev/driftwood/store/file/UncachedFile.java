@@ -22,7 +22,7 @@ public final class UncachedFile {
     private final StoredFile file;
     private final FrameLoader loader;
     private final LongSupplier since;
-    private final StoredSums sums;
+    private final StoredChecksumReader sums;
 
     private interface FrameVisitor {
         void see(Frame frame) throws IOException;
@@ -33,7 +33,7 @@ public final class UncachedFile {
         this.file = file;
         this.loader = loader;
         this.since = since;
-        this.sums = new StoredSums(file.getSize());
+        this.sums = new StoredChecksumReader(file.getSize());
     }
 
     /** Fills {@code into} with checked content from {@code offset} on. After a failure its position has not moved. */

@@ -7,7 +7,7 @@ import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.shard.NameRollUp;
+import dev.driftwood.store.shard.CommonPrefixRollUp;
 import dev.driftwood.store.wire.IndexEntry;
 import dev.driftwood.store.wire.IndexId;
 import dev.driftwood.store.wire.IndexRecord;
@@ -41,7 +41,7 @@ public final class NameIndex {
     private static final int COPIES = 3;
     private static final int MAJORITY = 2;
 
-    /** An index of a {@link FolderShape} is mostly empty and often asked, so its folders are hashed over this many lists. */
+    /** An index of a {@link FolderNamePattern} is mostly empty and often asked, so its folders are hashed over this many lists. */
     private static final int FOLDER_PARTITIONS = 1024;
 
     private static final int PARTITIONS_AT_ONCE = 16;
@@ -90,7 +90,7 @@ public final class NameIndex {
     }
 
     /** The names from {@code start} on, and one for each common prefix. There are fewer than the limit only if there are no more. */
-    public List<ByteString> read(NameRollUp rollUp, ByteString start, int limit, Deadline deadline) {
+    public List<ByteString> read(CommonPrefixRollUp rollUp, ByteString start, int limit, Deadline deadline) {
         Map<ByteString, ByteString> byEntry = new TreeMap<>(ORDER);
         ask(partitionOf(rollUp.prefix()).orElseThrow(), MAJORITY, list -> list.read(rollUp, start, limit, deadline))
                 .forEach(names -> names.forEach(
@@ -121,7 +121,7 @@ public final class NameIndex {
     private Optional<Integer> partitionOf(String name) {
         return record.getFolderShape().isEmpty()
                 ? Optional.of(0)
-                : FolderShape.folderAround(name, record.getFolderShape())
+                : FolderNamePattern.folderAround(name, record.getFolderShape())
                         .map(folder -> Math.floorMod(KeyHash.of(folder).value(), FOLDER_PARTITIONS));
     }
 

@@ -2,7 +2,7 @@ package dev.driftwood.store.index;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.Table;
-import dev.driftwood.store.shard.NameRollUp;
+import dev.driftwood.store.shard.CommonPrefixRollUp;
 import dev.driftwood.store.wire.IndexCommand;
 import dev.driftwood.store.wire.IndexEntry;
 import dev.driftwood.store.wire.IndexQuery;
@@ -121,7 +121,7 @@ final class RangeChange {
 
     static IndexQuery.Read allAbove(ByteString name) {
         return IndexQuery.Read.newBuilder()
-                .setFrom(NameRollUp.successorOf(name))
+                .setFrom(CommonPrefixRollUp.successorOf(name))
                 .setLimit(Integer.MAX_VALUE)
                 .build();
     }

@@ -4,7 +4,7 @@ import static dev.driftwood.store.shard.ShardView.ORDER;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.store.shard.NameRollUp;
+import dev.driftwood.store.shard.CommonPrefixRollUp;
 import dev.driftwood.store.wire.IndexCommand;
 import dev.driftwood.store.wire.IndexEntries;
 import dev.driftwood.store.wire.IndexEntry;
@@ -79,7 +79,7 @@ final class RangeList {
     }
 
     /** Returns fewer names than the limit only if there are no more. Of those with one common prefix, it returns the first. */
-    List<ByteString> read(NameRollUp rollUp, ByteString start, int limit, Deadline deadline) {
+    List<ByteString> read(CommonPrefixRollUp rollUp, ByteString start, int limit, Deadline deadline) {
         List<ByteString> names = new ArrayList<>();
         for (ByteString from = start; names.size() < limit && ORDER.compare(from, rollUp.end()) < 0; ) {
             var query = IndexQuery.newBuilder()
@@ -93,7 +93,7 @@ final class RangeList {
             if (!visit.header().hasNext()) {
                 break;
             }
-            from = NameRollUp.successorOf(visit.header().getNext().getLow());
+            from = CommonPrefixRollUp.successorOf(visit.header().getNext().getLow());
             if (!names.isEmpty()) {
                 from = Collections.max(List.of(from, rollUp.firstAfter(names.getLast())), ORDER);
             }

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
-import dev.driftwood.store.shard.NameRollUp;
+import dev.driftwood.store.shard.CommonPrefixRollUp;
 import dev.driftwood.store.shard.RowDecoder;
 import dev.driftwood.store.wire.IndexEntry;
 import dev.driftwood.store.wire.IndexQuery;
@@ -49,7 +49,7 @@ final class RangeView {
     }
 
     List<IndexEntry> read(IndexQuery.Read read) {
-        var rollUp = new NameRollUp(read.getPrefix(), read.getDelimiter());
+        var rollUp = new CommonPrefixRollUp(read.getPrefix(), read.getDelimiter());
         List<IndexEntry> entries = new ArrayList<>();
         Iterator<TableView.Entry> rows = rowsBetween(read.getFrom(), rollUp.end());
         while (entries.size() < read.getLimit() && rows.hasNext()) {

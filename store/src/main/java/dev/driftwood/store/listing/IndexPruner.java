@@ -152,7 +152,7 @@ final class IndexPruner {
                 .setPrefix(index.bucket() + "/")
                 .setWithHistory(true)
                 .build();
-        Set<ByteString> alive = new NameCheck(node.scannerBehind(fence), shards::of)
+        Set<ByteString> alive = new ObjectExistenceCheck(node.scannerBehind(fence), shards::of)
                 .find(names, anyTrace, patience())
                 .keySet();
         index.remove(names.stream().filter(name -> !alive.contains(name)).toList(), fence.getRevision(), patience());

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.index.IndexGone;
 import dev.driftwood.store.index.NameIndex;
-import dev.driftwood.store.shard.NameRollUp;
+import dev.driftwood.store.shard.CommonPrefixRollUp;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import java.util.List;
@@ -21,14 +21,18 @@ final class IndexedScan {
     private static final int NAMES_FOR_A_SEARCH = 16;
 
     private final NameIndex index;
-    private final NameCheck check;
+    private final ObjectExistenceCheck check;
     private final Consumer<ByteString> onDeadName;
     private final Deadline deadline;
     private int deadNamesLeft;
 
     /** @param mostDeadNames how many names without objects it may meet before it gives up */
     IndexedScan(
-            NameIndex index, NameCheck check, int mostDeadNames, Consumer<ByteString> onDeadName, Deadline deadline) {
+            NameIndex index,
+            ObjectExistenceCheck check,
+            int mostDeadNames,
+            Consumer<ByteString> onDeadName,
+            Deadline deadline) {
         this.index = index;
         this.check = check;
         this.deadNamesLeft = mostDeadNames;
@@ -49,7 +53,7 @@ final class IndexedScan {
     }
 
     private Scanned scan(Scan request) {
-        NameRollUp rollUp = NameRollUp.of(request);
+        CommonPrefixRollUp rollUp = CommonPrefixRollUp.of(request);
         Scanned.Builder result = Scanned.newBuilder().setMore(true);
         ByteString from = rollUp.firstAfter(request.getAfterBytes());
         for (int dead = 0; result.getMore() && result.getEntriesCount() < request.getLimit() && deadNamesLeft >= 0; ) {
@@ -75,7 +79,7 @@ final class IndexedScan {
             deadNamesLeft--;
             onDeadName.accept(name);
         }
-        Optional<ByteString> common = NameRollUp.of(request).commonPrefixOf(name);
+        Optional<ByteString> common = CommonPrefixRollUp.of(request).commonPrefixOf(name);
         return common.isEmpty()
                 ? object
                 : common.filter(prefix -> object.isPresent() || hasAnObject(prefix, request))

@@ -158,7 +158,7 @@ final class Lister {
         if (scan.getLimit() == 0) {
             return Scanned.getDefaultInstance();
         }
-        var check = new NameCheck(metered, maps.get()::shardFor);
+        var check = new ObjectExistenceCheck(metered, maps.get()::shardFor);
         return indexFor.apply(scan.getPrefix())
                 .flatMap(index -> new IndexedScan(
                                 index, check, scan.getLimit() + entriesWorthAScatter(), onDeadName, deadline)

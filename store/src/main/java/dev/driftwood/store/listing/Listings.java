@@ -9,10 +9,10 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.index.BucketIndexes;
-import dev.driftwood.store.index.FolderShape;
+import dev.driftwood.store.index.FolderNamePattern;
 import dev.driftwood.store.index.IndexGone;
 import dev.driftwood.store.index.RangeCollector;
 import dev.driftwood.store.object.Bucket;
@@ -47,10 +47,10 @@ public final class Listings implements PageSource, AutoCloseable {
     private final BucketIndexes indexes;
     private final Lister lister;
     private final PrefetchedPages prefetched;
-    private final AwaitedPages awaited;
+    private final UnfinishedListingPages awaited;
     private final IndexBuilder builder;
     private final IndexPruner pruner;
-    private final MissingFolders missingFolders = new MissingFolders();
+    private final FolderMissCounter missingFolders = new FolderMissCounter();
     private final MonotonicClock clock;
     private final List<PeriodicTask> tasks;
     private volatile UnaryOperator<PageSource.Pages> withOrigins = UnaryOperator.identity();
@@ -62,9 +62,9 @@ public final class Listings implements PageSource, AutoCloseable {
             return (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each, deadline), deadline);
         }
 
-        ShardScanner scannerFor(Round own, Runnable giveWay) {
+        ShardScanner scannerFor(Transaction own, Runnable giveWay) {
             return (hash, scan, deadline) ->
-                    rows.scanAsRound(own, giveWay, scan, each -> shards.scan(hash, each, deadline), deadline);
+                    rows.scanAsTransaction(own, giveWay, scan, each -> shards.scan(hash, each, deadline), deadline);
         }
 
         /** No row that was staged before such a scan began can change its result afterwards. */
@@ -93,7 +93,7 @@ public final class Listings implements PageSource, AutoCloseable {
         builder = new IndexBuilder(indexes, node.shards(), node.settledScanner(), namesAtOnce, clock);
         pruner = new IndexPruner(indexes, node, clock);
         prefetched = new PrefetchedPages(clock);
-        awaited = new AwaitedPages(Math.toIntExact(memoryBytes / 2 / Lister.USUAL_BYTES), clock);
+        awaited = new UnfinishedListingPages(Math.toIntExact(memoryBytes / 2 / Lister.USUAL_BYTES), clock);
         lister = new Lister(node.scanner(), maps, indexes::readyFor, pruner::report, prefetched, memoryBytes);
         tasks = List.of(
                 task("listings", INTERVAL, this::tend),
@@ -116,8 +116,8 @@ public final class Listings implements PageSource, AutoCloseable {
         withOrigins = merger;
     }
 
-    public KnownKeys knownKeys() {
-        return new KnownKeys(lister, node);
+    public OriginOverriddenKeys knownKeys() {
+        return new OriginOverriddenKeys(lister, node);
     }
 
     @Override
@@ -132,9 +132,9 @@ public final class Listings implements PageSource, AutoCloseable {
                 : awaited.list(request, until -> lister.list(request, until), deadline);
     }
 
-    /** @param own the round that lists, once it has staged its rows */
-    public ListingWatch watch(Optional<Round> own) {
-        return new ListingWatch(node, lister, own, this::renewLeaseIfIndexed, withOrigins);
+    /** @param own the transaction that lists, once it has staged its rows */
+    public ListingDeletionWatch watch(Optional<Transaction> own) {
+        return new ListingDeletionWatch(node, lister, own, this::renewLeaseIfIndexed, withOrigins);
     }
 
     /** Whether a listing of the prefix is expected to need only the shards of its keys. */
@@ -166,9 +166,9 @@ public final class Listings implements PageSource, AutoCloseable {
 
     /** Says that a program has looked for this folder, whose key ends with a slash, and has not found it. It never blocks. */
     public void noteMissingFolder(String bucket, String folder) {
-        String shape = FolderShape.of(bucket + "/" + folder);
+        String shape = FolderNamePattern.of(bucket + "/" + folder);
         if (indexes.mayCoverFolders(bucket, shape)) {
-            missingFolders.note(new MissingFolders.Shape(bucket, shape));
+            missingFolders.note(new FolderMissCounter.Shape(bucket, shape));
         }
     }
 
@@ -206,10 +206,10 @@ public final class Listings implements PageSource, AutoCloseable {
         return Deadline.after(clock, PATIENCE);
     }
 
-    private static PeriodicTask task(String name, Duration interval, Runnable round) {
+    private static PeriodicTask task(String name, Duration interval, Runnable transaction) {
         return new PeriodicTask(name, interval, () -> {
             try {
-                round.run();
+                transaction.run();
             } catch (StoreException | IndexGone failure) {
                 log.debug("{} will try again: {}", name, failure.getMessage());
             }

@@ -35,11 +35,7 @@ public sealed interface Mutation {
     }
 
     /** Changes a version in place, so it keeps its number and its time. An empty value removes the attribute. */
-    record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) implements Mutation {
-        public SetAttribute(ObjectName name, String attribute, String value) {
-            this(name, attribute, value, OptionalLong.empty());
-        }
-    }
+    record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) implements Mutation {}
 
     /** @param versionId names a version or a delete marker to delete for good. The condition is then about that one */
     record Delete(ObjectName name, Condition condition, OptionalLong versionId) implements Mutation {

@@ -45,28 +45,16 @@ public record ObjectVersion(
         }
     }
 
-    /** In a bucket without versioning. */
-    public ObjectVersion(
-            ObjectName name,
-            long version,
-            long size,
-            String etag,
-            Instant modified,
-            Instant earlierModified,
-            Metadata metadata) {
+    /** The first version that its key has had, in a bucket without versioning. */
+    public ObjectVersion(ObjectName name, long version, long size, String etag, Instant modified, Metadata metadata) {
         this(
                 name,
                 version,
                 size,
                 etag,
                 modified,
-                earlierModified,
+                Instant.EPOCH,
                 metadata,
                 new Place(0, version, 0, false, false, false, Absence.NONE));
-    }
-
-    /** The first version that its key has had. */
-    public ObjectVersion(ObjectName name, long version, long size, String etag, Instant modified, Metadata metadata) {
-        this(name, version, size, etag, modified, Instant.EPOCH, metadata);
     }
 }

@@ -45,10 +45,6 @@ public record PutRequest(
         return new PutRequest(name, metadata, condition, trailer, original, List.of(attribute), etag, copy);
     }
 
-    public PutRequest withEtag(String kept) {
-        return new PutRequest(name, metadata, condition, trailer, original, keptAttributes, Optional.of(kept), copy);
-    }
-
     public PutRequest as(OriginCopy from) {
         return new PutRequest(name, metadata, condition, trailer, original, keptAttributes, etag, Optional.of(from));
     }

@@ -2,6 +2,7 @@ package dev.driftwood.store.outbox;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
@@ -235,7 +236,7 @@ public final class Outbox extends OutboxView {
     }
 
     OutboxResult redrive(OutboxCommand.Failures chosen, ApplyContext context) {
-        boolean takesAll = chosen.getIncludesWritesLost() || table.isCommandFromV44OrEarlier();
+        boolean takesAll = chosen.getIncludesWritesLost() || table.isCommandFromV40OrEarlier();
         return takeFailures(chosen, context.range(), code -> takesAll || !code.equals(WRITES_LOST), event -> {
             Event.Builder again = event.toBuilder().clearRetries();
             if (chosen.getIncludesWritesLost()) {
@@ -299,7 +300,8 @@ public final class Outbox extends OutboxView {
                 next = row.key();
                 break;
             }
-            if (!range.contains(KeyHash.of(parse(Event.parser(), row.value()).getObject()))) {
+            if (!range.contains(
+                    KeyHash.of(Messages.parse(Event.parser(), row.value()).getObject()))) {
                 ByteBuffer key = row.key().substring(EVENTS.size()).asReadOnlyByteBuffer();
                 remove(key.getLong(), STAGES.get(key.get()), key.getLong());
                 dropped++;

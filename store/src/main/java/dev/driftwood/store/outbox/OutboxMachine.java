@@ -3,6 +3,7 @@ package dev.driftwood.store.outbox;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
@@ -19,9 +20,9 @@ import java.util.Optional;
 public final class OutboxMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(5);
 
-    private final Walks.Heads heads;
+    private final BackfillScans.Heads heads;
 
-    public OutboxMachine(Walks.Heads heads) {
+    public OutboxMachine(BackfillScans.Heads heads) {
         this.heads = heads;
     }
 
@@ -32,9 +33,9 @@ public final class OutboxMachine implements ReplicatedMachine {
 
     @Override
     public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
-        OutboxCommand command = OutboxView.parse(OutboxCommand.parser(), encoded);
+        OutboxCommand command = Messages.parse(OutboxCommand.parser(), encoded);
         var outbox = new Outbox(table);
-        var walks = new Walks(table, context.range(), heads);
+        var walks = new BackfillScans(table, context.range(), heads);
         OutboxResult result = switch (command.getKindCase()) {
             case MATCH -> outbox.match(command.getMatch());
             case REJECT -> {
@@ -65,7 +66,7 @@ public final class OutboxMachine implements ReplicatedMachine {
 
     @Override
     public ByteString query(ByteString encoded, TableView table, ApplyContext context) {
-        OutboxQuery query = OutboxView.parse(OutboxQuery.parser(), encoded);
+        OutboxQuery query = Messages.parse(OutboxQuery.parser(), encoded);
         var outbox = new OutboxView(table);
         var report = OutboxReport.newBuilder()
                 .addAllBacklogs(outbox.backlogs())
@@ -90,6 +91,6 @@ public final class OutboxMachine implements ReplicatedMachine {
     @Override
     public void narrow(Table table, ApplyContext context) {
         new Outbox(table).noteSplit();
-        new Walks(table, context.range(), heads).noteSplit();
+        new BackfillScans(table, context.range(), heads).noteSplit();
     }
 }

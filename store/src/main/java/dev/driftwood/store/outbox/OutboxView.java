@@ -1,8 +1,7 @@
 package dev.driftwood.store.outbox;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.Backlog;
@@ -58,7 +57,9 @@ public class OutboxView {
     }
 
     public WalkState walkState() {
-        return view.get(WALKS).map(row -> parse(WalkState.parser(), row)).orElse(WalkState.getDefaultInstance());
+        return view.get(WALKS)
+                .map(row -> Messages.parse(WalkState.parser(), row))
+                .orElse(WalkState.getDefaultInstance());
     }
 
     /** One for each subscription that has events or a walk here. */
@@ -69,13 +70,13 @@ public class OutboxView {
     final List<EventQueue> queues() {
         List<EventQueue> queues = new ArrayList<>();
         if (lastSerial() > 0 || walkState().getGeneration() > 0) {
-            view.scanPrefix(QUEUES).forEach(row -> queues.add(parse(EventQueue.parser(), row.value())));
+            view.scanPrefix(QUEUES).forEach(row -> queues.add(Messages.parse(EventQueue.parser(), row.value())));
         }
         return queues;
     }
 
     public Optional<Event> event(long subscription, Stage stage, long serial) {
-        return view.get(eventKey(subscription, stage, serial)).map(row -> parse(Event.parser(), row));
+        return view.get(eventKey(subscription, stage, serial)).map(row -> Messages.parse(Event.parser(), row));
     }
 
     /** The events with higher serials than {@code after}, in order. They are read as the stream asks for them. */
@@ -143,12 +144,14 @@ public class OutboxView {
     }
 
     final OutboxState state() {
-        return view.get(STATE).map(row -> parse(OutboxState.parser(), row)).orElse(OutboxState.getDefaultInstance());
+        return view.get(STATE)
+                .map(row -> Messages.parse(OutboxState.parser(), row))
+                .orElse(OutboxState.getDefaultInstance());
     }
 
     final EventQueue queue(long subscription) {
         return view.get(queueKey(subscription))
-                .map(row -> parse(EventQueue.parser(), row))
+                .map(row -> Messages.parse(EventQueue.parser(), row))
                 .orElseGet(() -> EventQueue.newBuilder()
                         .setSubscription(subscription)
                         .addAllStages(STAGES.stream()
@@ -159,7 +162,7 @@ public class OutboxView {
 
     final Stream<Event> scan(long subscription, Stage stage, long from) {
         var rows = view.scan(eventKey(subscription, stage, from), eventKey(subscription, stage, Long.MAX_VALUE));
-        return StreamSupport.stream(rows.spliterator(), false).map(row -> parse(Event.parser(), row.value()));
+        return StreamSupport.stream(rows.spliterator(), false).map(row -> Messages.parse(Event.parser(), row.value()));
     }
 
     static ByteString queueKey(long subscription) {
@@ -186,14 +189,5 @@ public class OutboxView {
                 .put((byte) stage.getNumber())
                 .putLong(serial)
                 .flip()));
-    }
-
-    /** For bytes that a node of this cluster wrote, and that a checksum has vouched for. */
-    static <T> T parse(Parser<T> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("an outbox's record is malformed", e);
-        }
     }
 }

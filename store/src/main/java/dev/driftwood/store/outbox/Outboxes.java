@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.ClusterMap;
@@ -57,7 +58,7 @@ public record Outboxes(GroupCalls groups, Duration patience) {
         OutboxCommand.Builder rest = command.clone();
         OutboxResult result;
         do {
-            result = OutboxView.parse(
+            result = Messages.parse(
                     OutboxResult.parser(),
                     groups.propose(shard, OutboxMachine.ID, rest.build().toByteString(), deadline()));
             events += result.getEvents();
@@ -108,7 +109,7 @@ public record Outboxes(GroupCalls groups, Duration patience) {
     }
 
     private <R> R ask(KeyHash shard, Question<R> question, Deadline deadline) throws NotApplied {
-        return OutboxView.parse(question.report(), groups.query(shard, question.machine(), question.query(), deadline));
+        return Messages.parse(question.report(), groups.query(shard, question.machine(), question.query(), deadline));
     }
 
     private Deadline deadline() {

@@ -3,12 +3,10 @@ package dev.driftwood.store.peer;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.LastResult;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.Groups;
@@ -32,6 +30,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.shard.OrphanedObjects;
+import dev.driftwood.store.shard.RowDecoder;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
@@ -125,7 +124,8 @@ public final class ShardClient {
     }
 
     public Applied propose(GroupRecipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return parse(groups.propose(to, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
+        return RowDecoder.parse(
+                groups.propose(to, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
     }
 
     /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */
@@ -290,6 +290,23 @@ public final class ShardClient {
         groups.noteHeadway(bytesToCheck);
     }
 
+    /** See {@link Replica#purge}. */
+    public void purgeHere(ShardId shard, long erasure) {
+        groups.replica(shard).ifPresent(replica -> replica.purge(erasure));
+    }
+
+    /** The last erasure that has expired in every replica which this node should have, or {@link Long#MAX_VALUE} if it should have none. */
+    public long erasureExpiredOn(NodeId self) {
+        ClusterMap map = maps.current();
+        return map.groupsOn(self).stream()
+                .filter(group -> group.id() instanceof ShardId)
+                .mapToLong(group -> readHere(
+                                (ShardId) group.id(), (view, _) -> view.state().getErasureExpired())
+                        .orElse(0L))
+                .min()
+                .orElse(map.isFounded() ? Long.MAX_VALUE : 0);
+    }
+
     public boolean hasLostRowsHere(ShardId shard) {
         return groups.replica(shard).map(Replica::hasLostRows).orElse(false);
     }
@@ -320,7 +337,7 @@ public final class ShardClient {
         ByteString encoded = query.build().toByteString();
         while (true) {
             try {
-                return parse(groups.query(key, by, ObjectMachine.ID, encoded, deadline), answers);
+                return RowDecoder.parse(groups.query(key, by, ObjectMachine.ID, encoded, deadline), answers);
             } catch (NotApplied failure) {
                 if (!deadline.pause(RETRY_PAUSE)) {
                     throw unavailable(key, failure);
@@ -336,13 +353,5 @@ public final class ShardClient {
 
     private static Set<NodeId> ids(List<String> names) {
         return names.stream().map(NodeId::parse).collect(toSet());
-    }
-
-    private static <T> T parse(ByteString answer, Parser<T> parser) {
-        try {
-            return SharedBytes.parse(parser, answer);
-        } catch (InvalidProtocolBufferException unreadable) {
-            throw new IllegalStateException("a shard's answer is unreadable", unreadable);
-        }
     }
 }

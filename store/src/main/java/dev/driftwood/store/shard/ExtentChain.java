@@ -52,7 +52,7 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
         }
         long size = 0;
         for (ChainLink link : links) {
-            PinnedChain.read(table, name, link.getChain()).pin(table);
+            ExtentChainRefCount.read(table, name, link.getChain()).pin(table);
             putExtent(size, Extent.newBuilder().setLink(link));
             size = link.getEnd();
         }
@@ -152,7 +152,7 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
 
     /** If that was all that kept the chain, a later tick drops it. */
     void unpin() {
-        var pinned = PinnedChain.read(table, name, chain);
+        var pinned = ExtentChainRefCount.read(table, name, chain);
         if (pinned.goesWithItsPin()) {
             ExpiredRowCollector.enqueue(table, state, name, Expiry.newBuilder().setChain(chain));
         }

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.commit.PreparedChanges;
-import dev.driftwood.store.commit.ReceiptOrder;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.ReceiptRequest;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Applied;
@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Lets a round's home change its own shard's keys within its own commands. Each method takes that machine's table. */
+/** Lets a transaction's home change its own shard's keys within its own commands. Each method takes that machine's table. */
 public final class HomeShardChanges {
     private HomeShardChanges() {}
 
@@ -47,30 +47,25 @@ public final class HomeShardChanges {
     }
 
     public static Answer stage(
-            Round round,
+            Transaction transaction,
             long mark,
             ByteString forPlan,
-            Optional<ReceiptOrder> receipts,
+            Optional<ReceiptRequest> receipts,
             Table callers,
             ApplyContext context) {
         StageRows.Builder stage = StageRows.newBuilder()
-                .setRound(round.toWire())
+                .setRound(transaction.toWire())
                 .setMark(mark)
                 .setChanges(RowDecoder.parse(forPlan, Changes.parser()));
-        receipts.ifPresent(order -> stage.setReceipt(order.toWire(round)));
+        receipts.ifPresent(order -> stage.setReceipt(order.toWire(transaction)));
         return answer(stage.getChanges(), run(callers, context, commits -> commits.stage(stage.build())));
     }
 
-    /** Applies the rows that are in this shard, as far as they fit into the entry. The round must be committed. */
+    /** Applies the rows that are in this shard, as far as they fit into the entry. The transaction must be committed. */
     public static Map<ObjectName, WriteResult.Written> apply(
-            Round round, Collection<ObjectName> names, Table callers, ApplyContext context) {
-        RoundRows rows = WriteCommands.rowsOf(round.toWire(), names);
+            Transaction transaction, Collection<ObjectName> names, Table callers, ApplyContext context) {
+        RoundRows rows = WriteCommands.rowsOf(transaction.toWire(), names);
         return WriteResultCodec.writesAmong(List.copyOf(names), run(callers, context, commits -> commits.apply(rows)));
-    }
-
-    /** The same for a round that is over. */
-    public static void drop(Round round, Collection<ObjectName> names, Table callers, ApplyContext context) {
-        var _ = run(callers, context, commits -> commits.drop(WriteCommands.rowsOf(round.toWire(), names)));
     }
 
     private static Applied run(Table callers, ApplyContext context, Function<StagedCommits, Applied.Builder> step) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * <p><b>Why they are hidden.</b> They have rows of their own, which no look-up of a key and no listing of objects or versions reads.
  *
- * <p><b>Why their bytes stay.</b> Each {@linkplain PinnedChain pins} its chain of extents, and with that the rows by which files are
+ * <p><b>Why their bytes stay.</b> Each {@linkplain ExtentChainRefCount pins} its chain of extents, and with that the rows by which files are
  * repaired, moved and spared.
  */
 record KeptDeletes(TableView table, ByteString name) {
@@ -31,7 +31,7 @@ record KeptDeletes(TableView table, ByteString name) {
 
     /** @param version with the bucket and the date of its delete */
     static void keep(ShardUpdate shard, ByteString name, Version version) {
-        PinnedChain.read(shard.table(), name, version.getChain()).pin(shard.table());
+        ExtentChainRefCount.read(shard.table(), name, version.getChain()).pin(shard.table());
         DeleteExpiry expiry = DeleteExpiry.newBuilder()
                 .setSince(shard.state().getClock())
                 .setNameBytes(name)

@@ -129,7 +129,7 @@ final class KeyChange {
     Optional<Long> newerOutput() {
         return write.hasMadeFrom()
                         && write.getOverrides() != last.lastNumber()
-                        && new InputHistory(last.previous()).mayBeNewerThan(write.getMadeFrom())
+                        && new OutputProvenance(last.previous()).mayBeNewerThan(write.getMadeFrom())
                 ? Optional.of(last.lastNumber())
                 : Optional.empty();
     }
@@ -215,7 +215,7 @@ final class KeyChange {
         long number = takeNumber();
         // What lies past its end may still be read, so the append then goes to a chain of its own.
         boolean forks = before.getHasStaleTail()
-                && PinnedChain.read(table, name, before.getChain()).isPinned();
+                && ExtentChainRefCount.read(table, name, before.getChain()).isPinned();
         ExtentChain chain = chain(forks ? number : before.getChain());
         retention.makeWay(last.head(), chain.chain());
         if (forks) {
@@ -242,7 +242,7 @@ final class KeyChange {
 
     private Version.Builder withInputs(Version.Builder next) {
         if (!table.isCommandFromV40OrEarlier()) {
-            return new InputHistory(last.previous()).passOnTo(next, write.getMadeFrom());
+            return new OutputProvenance(last.previous()).passOnTo(next, write.getMadeFrom());
         }
         return write.hasMadeFrom() ? next.setMadeFrom(write.getMadeFrom()) : next;
     }
@@ -323,7 +323,7 @@ final class KeyChange {
                         .toByteString());
         retention.expire(Expiry.newBuilder()
                 .setTombstone(number)
-                .setWasAbsent(last.head().isEmpty() && !table.isCommandFromV44OrEarlier()));
+                .setWasAbsent(last.head().isEmpty() && !table.isCommandFromV40OrEarlier()));
         current.filter(removed -> !removed.getIsDeleteMarker())
                 .ifPresent(_ -> new KeyEvents(table, write).deleted(number));
     }

@@ -1,11 +1,10 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.Table;
+import dev.driftwood.store.outbox.BackfillScans;
 import dev.driftwood.store.outbox.EventFilters;
 import dev.driftwood.store.outbox.Outbox;
-import dev.driftwood.store.outbox.Walks;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.Version;
@@ -17,23 +16,23 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
-/** Where a shard's keys meet its {@link Outbox}: their changes are queued there, and its {@link Walks} go through them. */
+/** Where a shard's keys meet its {@link Outbox}: their changes are queued there, and its {@link BackfillScans} go through them. */
 public final class KeyEvents {
     private final Write write;
     private final Outbox outbox;
     private final WalkState walks;
-    private final boolean isAfterV44;
+    private final boolean isAfterV40;
     private final boolean isAfterV47;
 
     KeyEvents(Table table, Write write) {
         this.write = write;
         outbox = Outbox.beside(table);
         walks = outbox.walkState();
-        isAfterV44 = !table.isCommandFromV44OrEarlier();
-        isAfterV47 = table.commandFormat().compareTo(FormatVersion.V47) > 0;
+        isAfterV40 = !table.isCommandFromV40OrEarlier();
+        isAfterV47 = !table.isCommandFromV47OrEarlier();
     }
 
-    /** As {@link Walks.Heads#visit}. */
+    /** As {@link BackfillScans.Heads#visit}. */
     public static boolean visitHeads(
             Table callers, String prefix, ByteString after, BiPredicate<ByteString, Version> visitor) {
         ByteString first = RowKeys.head(ByteString.copyFromUtf8(prefix));
@@ -90,7 +89,7 @@ public final class KeyEvents {
                     .setObjectBytes(write.getNameBytes())
                     .setVersion(version)
                     .setIsDelete(isDelete)
-                    .setAfterV44(isAfterV44)
+                    .setAfterV40(isAfterV40)
                     .setWrittenMillis(notify.hasWrittenMillis() ? notify.getWrittenMillis() : write.getModifiedMillis())
                     .addAllCauses(notify.getCausesList());
             if (isAfterV47 && !isDelete && subscriptions.contains(Outbox.UNMATCHED)) {

@@ -49,7 +49,7 @@ import java.util.OptionalLong;
  * <p>Age is measured on the shard's own clock, which only ticks in the log move, so every replica agrees on it and no
  * wall clock can retire anything early.
  */
-public final class ObjectMachine implements ReplicatedMachine, KeyWriter {
+public final class ObjectMachine implements ReplicatedMachine, ObjectWritingMachine {
     public static final MachineId ID = new MachineId(2);
 
     /** Content up to this size travels in the log and lives in the shard's database. Anything larger is a file. */
@@ -114,6 +114,11 @@ public final class ObjectMachine implements ReplicatedMachine, KeyWriter {
             case FORGET_DELETES -> {
                 OriginDeletes.forget(table, command.getForgetDeletes());
                 yield Applied.newBuilder();
+            }
+            case ERASE -> Applied.newBuilder().setErased(new PrefixErasure(shard, command.getErase()).step());
+            case NOTE_ERASURE -> {
+                ExpiredRowCollector.noteErasure(table, state, command.getNoteErasure());
+                yield Applied.newBuilder().setLastHash(context.range().last());
             }
             case RESERVE -> reserve(command.getReserve(), shard.rows());
             case UNRESERVE -> unreserve(command.getUnreserve(), shard.rows());

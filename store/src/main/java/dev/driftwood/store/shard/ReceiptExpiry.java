@@ -21,7 +21,7 @@ import java.util.stream.StreamSupport;
 /**
  * Ends the lives of {@link Receipts}, so that a revived home either finds all of its own or is told that some are gone.
  *
- * <p>Those of a home that has not just answered are kept. If it is down it begins no rounds meanwhile, so they take no more room than they did.
+ * <p>Those of a home that has not just answered are kept. If it is down it begins no transactions meanwhile, so they take no more room than they did.
  */
 final class ReceiptExpiry {
     private static final long RENEWAL_MILLIS = Duration.ofDays(1).toMillis();
@@ -65,7 +65,7 @@ final class ReceiptExpiry {
                 .map(ExpiredReceipts::toBuilder)
                 .orElseGet(() -> ExpiredReceipts.newBuilder()
                         .setSeries(receipt.getSeries())
-                        .setLifeMillis(receipt.getLifeMillis() == 0 ? Long.MAX_VALUE : receipt.getLifeMillis())
+                        .setLifeMillis(receipt.getLifeMillis())
                         .setHomes(HomeRange.newBuilder().setFirst(home).setLast(home)));
         HomeRange.Builder homes = expired.getHomesBuilder();
         homes.setFirst(Math.min(homes.getFirst(), home)).setLast(Math.max(homes.getLast(), home));
@@ -75,12 +75,13 @@ final class ReceiptExpiry {
 
     /** Of the receipts that the query might have found, or 0 if none has expired. */
     static long longestExpiredLife(TableView table, ListReceipts query) {
-        FormerRounds rounds = query.getOf();
+        FormerRounds transactions = query.getOf();
         return StreamSupport.stream(table.scanPrefix(RowKeys.EXPIRED_RECEIPTS).spliterator(), false)
                 .map(row -> RowDecoder.parse(row.value(), ExpiredReceipts.parser()))
+                .filter(expired -> query.getLeastSeries() <= expired.getSeries()
+                        && expired.getSeries() < transactions.getBelowSeries())
                 .filter(expired ->
-                        query.getLeastSeries() <= expired.getSeries() && expired.getSeries() < rounds.getBelowSeries())
-                .filter(expired -> overlaps(expired.getHomes(), rounds.getFirstHome(), rounds.getLastHome()))
+                        overlaps(expired.getHomes(), transactions.getFirstHome(), transactions.getLastHome()))
                 .filter(expired -> expired.getLastSequence() >= query.getLeastSequence())
                 .mapToLong(ExpiredReceipts::getLifeMillis)
                 .max()

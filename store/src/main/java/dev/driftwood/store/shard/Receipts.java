@@ -20,9 +20,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * What a shard can tell a revived home about the rounds that have written here.
+ * What a shard can tell a revived home about the transactions that have written here.
  *
- * <p><b>Why the list is final.</b> A version and its receipt are made by one command. Once rounds are fenced, none of them can stage a
+ * <p><b>Why the list is final.</b> A version and its receipt are made by one command. Once transactions are fenced, none of them can stage a
  * row or write without one. Their receipts are listed only when the rows that they had staged before are gone.
  */
 final class Receipts {
@@ -35,48 +35,48 @@ final class Receipts {
 
     private Receipts() {}
 
-    static <R extends WriteResult> R leave(ShardUpdate shard, WriteId round, Write write, R result) {
+    static <R extends WriteResult> R leave(ShardUpdate shard, WriteId transaction, Write write, R result) {
         if (write.hasReceipt() && result instanceof WriteResult.Written written && written.version() != 0) {
             Receipt blank = write.getReceipt();
             long batch = Math.ceilDiv(blank.getLifeMillis(), BATCHES_PER_LIFE);
             long end = shard.state().getClock() + VersionAges.LONGEST_TICK.toMillis() + blank.getLifeMillis();
             Receipt.Builder receipt = Receipt.newBuilder()
                     .setLabel(blank.getLabel())
+                    .setSeries(transaction.writer())
+                    .setLifeMillis(blank.getLifeMillis())
                     .setNameBytes(write.getNameBytes())
                     .setVersion(written.version());
             if (write.hasAppend()) {
                 receipt.setSize(written.size());
-            }
-            if (!shard.table().isCommandFromV44OrEarlier()) {
-                receipt.setSeries(round.writer()).setLifeMillis(blank.getLifeMillis());
             }
             long serial = shard.state().getReceiptsMade();
             shard.state().setReceiptsMade(serial + 1);
             shard.table()
                     .put(
                             RowKeys.receipt(
-                                    Math.ceilDiv(end, batch) * batch, blank.getHome(), serial, round.sequence()),
+                                    Math.ceilDiv(end, batch) * batch, blank.getHome(), serial, transaction.sequence()),
                             receipt.build().toByteString());
         }
         return result;
     }
 
-    static void fence(Table table, FormerRounds rounds) {
+    static void fence(Table table, FormerRounds transactions) {
         List<FormerRounds> fenced = fencedIn(table);
-        if (fenced.stream().noneMatch(other -> includes(other, rounds))) {
-            var all = FencedRounds.newBuilder().addRounds(rounds);
-            fenced.stream().filter(other -> !includes(rounds, other)).forEach(all::addRounds);
+        if (fenced.stream().noneMatch(other -> includes(other, transactions))) {
+            var all = FencedRounds.newBuilder().addRounds(transactions);
+            fenced.stream().filter(other -> !includes(transactions, other)).forEach(all::addRounds);
             table.put(RowKeys.FENCED_ROUNDS, all.build().toByteString());
         }
     }
 
     static boolean isFenced(TableView table, long home, long series) {
-        return fencedIn(table).stream().anyMatch(rounds -> includes(rounds, home, series));
+        return fencedIn(table).stream().anyMatch(transactions -> includes(transactions, home, series));
     }
 
     static ReceiptPage list(TableView table, List<KeyRows> stagedKeys, HashRange range, ListReceipts query) {
-        FormerRounds rounds = query.getOf();
-        Predicate<RoundName> isWanted = round -> includes(rounds, round.getHome(), round.getSeries());
+        FormerRounds transactions = query.getOf();
+        Predicate<RoundName> isWanted =
+                transaction -> includes(transactions, transaction.getHome(), transaction.getSeries());
         List<KeyRows> open = stagedKeys.stream()
                 .filter(key -> key.getRowsList().stream().map(RowNote::getRound).anyMatch(isWanted))
                 .limit(MAX_STAGED_KEYS_LISTED)
@@ -88,7 +88,7 @@ final class Receipts {
                     .build();
         }
         ReceiptPage.Builder page = ReceiptPage.newBuilder();
-        StagedRowConflicts.byRound(open).stream()
+        StagedRowConflicts.byTransaction(open).stream()
                 .filter(rows -> isWanted.test(rows.getRound()))
                 .forEach(page::addStaged);
         return page.build();
@@ -125,8 +125,10 @@ final class Receipts {
                 .orElse(List.of());
     }
 
-    private static boolean includes(FormerRounds rounds, long home, long series) {
-        return rounds.getFirstHome() <= home && home <= rounds.getLastHome() && series < rounds.getBelowSeries();
+    private static boolean includes(FormerRounds transactions, long home, long series) {
+        return transactions.getFirstHome() <= home
+                && home <= transactions.getLastHome()
+                && series < transactions.getBelowSeries();
     }
 
     private static boolean includes(FormerRounds all, FormerRounds some) {

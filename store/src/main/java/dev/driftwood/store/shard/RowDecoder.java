@@ -1,9 +1,8 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.driftwood.net.transport.SharedBytes;
+import dev.driftwood.replication.Messages;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.ShardState;
 import java.util.Optional;
@@ -25,10 +24,6 @@ public final class RowDecoder {
     }
 
     public static <T> T parse(ByteString bytes, Parser<T> parser) {
-        try {
-            return SharedBytes.parse(parser, bytes);
-        } catch (InvalidProtocolBufferException unreadable) {
-            throw new IllegalStateException("a shard holds a record that this node cannot read", unreadable);
-        }
+        return Messages.parseInPlace(parser, bytes);
     }
 }

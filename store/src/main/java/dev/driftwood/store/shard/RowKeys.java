@@ -32,16 +32,17 @@ import java.nio.ByteBuffer;
  * b segment                  number      the least revision of that part of the catalog that may admit a write
  * m writer                   number      the writer's highest mark
  * w writer sequence step     Result      of the numbered write
- * w writer sequence step sha Result      of that round's row, on the key with this SHA-256
+ * w writer sequence step sha Result      of that transaction's row, on the key with this SHA-256
  * p name                     KeyRows     what is staged on the key
  * o serial                   Write       of a staged row
- * i expiry home serial seq   Receipt     of a version that a round made. The sign of the home's hash is flipped, so that it sorts
+ * i expiry home serial seq   Receipt     of a version that a transaction made. The sign of the home's hash is flipped, so that it sorts
  * j                          FencedRounds
  * y series life              ExpiredReceipts
  * </pre>
  */
 final class RowKeys {
     static final ByteString STATE = ByteString.copyFromUtf8("s");
+    static final ByteString EXTENTS = ByteString.copyFromUtf8("e");
     static final ByteString HEADS = ByteString.copyFromUtf8("h");
     static final ByteString HISTORY = ByteString.copyFromUtf8("n");
     static final ByteString DELETED = ByteString.copyFromUtf8("q");
@@ -116,10 +117,12 @@ final class RowKeys {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    /** For the row of a head, of the history or of a kept delete. */
+    /** For the row of a head, of the history, of a kept delete, of an extent or of what is staged. */
     static ByteString nameIn(ByteString key) {
-        if (key.startsWith(HEADS)) {
+        if (key.startsWith(HEADS) || key.startsWith(STAGED)) {
             return key.substring(HEADS.size());
+        } else if (key.startsWith(EXTENTS)) {
+            return key.substring(EXTENTS.size() + Short.BYTES, key.size() - 2 * Long.BYTES);
         }
         byte[] bytes = key.substring(HISTORY.size(), key.size() - LOWEST.size() - Long.BYTES)
                 .toByteArray();
@@ -135,6 +138,20 @@ final class RowKeys {
 
     static ByteString extent(ByteString name, long chain, long offset) {
         return named('e', name, chain, offset);
+    }
+
+    /** The extents of the names of this length that begin so. */
+    static ByteString extentsUnder(int length, ByteString prefix) {
+        return EXTENTS.concat(wrap(ByteBuffer.allocate(Short.BYTES).putShort((short) length)))
+                .concat(prefix);
+    }
+
+    static ByteString replacedOf(ByteString name) {
+        return named('v', name);
+    }
+
+    static ByteString pinsOf(ByteString name) {
+        return named('z', name);
     }
 
     static ByteString staged(ByteString name) {

@@ -31,7 +31,7 @@ final class ShardScan {
     private final RecoveryEpoch era;
     private final Scan request;
     private final Scanned.Builder reply;
-    private final NameRollUp rollUp;
+    private final CommonPrefixRollUp rollUp;
     private int bytes;
 
     private enum Offered {
@@ -45,7 +45,7 @@ final class ShardScan {
         this.range = range;
         this.era = era;
         this.request = request;
-        this.rollUp = NameRollUp.of(request);
+        this.rollUp = CommonPrefixRollUp.of(request);
         this.reply = Scanned.newBuilder().setLastHash(range.last());
     }
 
@@ -54,7 +54,7 @@ final class ShardScan {
         ShardState state = RowDecoder.state(table);
         if (state.getStagedKeys() > 0 && !reply.getNeedsBucket()) {
             reply.setLastSerial(state.getLastSerial())
-                    .addAllStaged(StagedRowConflicts.byRound(unresolvedAmong(staged.get())));
+                    .addAllStaged(StagedRowConflicts.byTransaction(unresolvedAmong(staged.get())));
         }
         if (request.hasDeleted()) {
             reply.setDroppedDeleteMillis(state.getDroppedDeleteMillis());
@@ -115,7 +115,7 @@ final class ShardScan {
         if (!request.getWithHistory() && !request.hasDeleted()) {
             return RowDecoder.get(table, RowKeys.head(name), Version.parser());
         }
-        var rows = rowsBetween(name, NameRollUp.successorOf(name)).iterator();
+        var rows = rowsBetween(name, CommonPrefixRollUp.successorOf(name)).iterator();
         return rows.hasNext() ? Optional.of(rows.next().version()) : Optional.empty();
     }
 

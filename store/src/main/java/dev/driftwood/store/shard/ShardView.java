@@ -20,9 +20,7 @@ import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -41,13 +39,6 @@ public final class ShardView {
 
     /** @param serial rises in the order in which files were committed */
     public record Arrival(long serial, StoredFile file) {}
-
-    /**
-     * Some current versions, in the order of their names.
-     *
-     * @param lastSeen where to go on from, unless no name is left
-     */
-    public record Heads(Map<String, Version> versions, Optional<ByteString> lastSeen) {}
 
     /** @param lastSeen where to go on from, unless no row is left */
     public record Versions(List<Kept> kept, Optional<ByteString> lastSeen) {}
@@ -170,17 +161,6 @@ public final class ShardView {
         return OrphanedObjects.mayInclude(version, era);
     }
 
-    /** Looks at so many of the names that follow. */
-    public Heads headsAfter(String prefix, ByteString after, int limit) {
-        Versions found = versionsAfter(
-                List.of(RowKeys.head(ByteString.copyFromUtf8(prefix))),
-                after.isEmpty() ? after : RowKeys.head(after),
-                limit);
-        var heads = new LinkedHashMap<String, Version>();
-        found.kept().forEach(head -> heads.put(head.name(), head.version()));
-        return new Heads(heads, found.lastSeen().map(RowKeys::nameIn));
-    }
-
     /** Goes through the heads under the prefix, and then through their histories. */
     public Versions versionsAfter(String prefix, ByteString after, int limit) {
         ByteString bytes = ByteString.copyFromUtf8(prefix);
@@ -256,7 +236,7 @@ public final class ShardView {
         for (var row : table.scan(RowKeys.deleteExpiry(after + 1), RowKeys.deleteExpiry(after + 1 + limit))) {
             DeleteExpiry expiry = RowDecoder.parse(row.value(), DeleteExpiry.parser());
             boolean isOnlyReader = range.contains(KeyHash.of(expiry.getName()))
-                    && PinnedChain.read(table, expiry.getNameBytes(), expiry.getChain())
+                    && ExtentChainRefCount.read(table, expiry.getNameBytes(), expiry.getChain())
                                     .pins()
                                     .getCount()
                             == 1;

@@ -18,18 +18,18 @@ import java.util.function.Function;
  * A shard's part in a commit of several keys. Each command answers for each of its keys.
  *
  * <pre>
- *   stage --> row --apply--> version, and its trigger events      the round's home has committed it
- *              `----drop---> nothing                              the home says that the round is over
+ *   stage --> row --apply--> version, and its trigger events      the transaction's home has committed it
+ *              `----drop---> nothing                              the home says that the transaction is over
  * </pre>
  *
  * <p><b>Why the keys change at one moment.</b> A row keeps out every write that could change what it has judged, and every reader
- * who meets it asks the round's home. So from the home's decision on, each key behaves as if its row had been applied.
+ * who meets it asks the transaction's home. So from the home's decision on, each key behaves as if its row had been applied.
  *
  * <p><b>Why applying cannot fail.</b> The version, the bucket, the size, the room and the files are all judged when the row is staged.
  * The row names its files. A bucket is not deleted while it has a row. A split leaves each row with its key.
  *
  * <p><b>Why a row applies once.</b> Its result is remembered in the command that applies it, and staging it again then does nothing.
- * The result is forgotten only below the mark, where nothing is staged. A row that is staged again after a drop is of a round that is over.
+ * The result is forgotten only below the mark, where nothing is staged. A row that is staged again after a drop is of a transaction that is over.
  */
 final class StagedCommits {
     private final ShardUpdate shard;
@@ -106,11 +106,11 @@ final class StagedCommits {
         return WriteGuard.obstacleTo(key, shard).or(() -> key.failure().map(WriteResultCodec::answer));
     }
 
-    Applied.Builder apply(RoundRows round) {
-        WriteId id = idOf(round.getRound());
+    Applied.Builder apply(RoundRows transaction) {
+        WriteId id = idOf(transaction.getRound());
         return forEachThatFits(
-                round,
-                name -> rows.find(name, round.getRound())
+                transaction,
+                name -> rows.find(name, transaction.getRound())
                         .map(row -> rows.take(name, row))
                         .filter(write -> !write.getCheck())
                         .map(write -> WriteDeduplicator.rememberAt(
@@ -124,18 +124,18 @@ final class StagedCommits {
     }
 
     /** A key whose row has been applied answers with its version. */
-    Applied.Builder drop(RoundRows round) {
-        return forEachThatFits(round, name -> {
-            rows.find(name, round.getRound()).ifPresent(row -> rows.drop(name, row));
-            return WriteDeduplicator.recallAt(shard.table(), idOf(round.getRound()), name)
+    Applied.Builder drop(RoundRows transaction) {
+        return forEachThatFits(transaction, name -> {
+            rows.find(name, transaction.getRound()).ifPresent(row -> rows.drop(name, row));
+            return WriteDeduplicator.recallAt(shard.table(), idOf(transaction.getRound()), name)
                     .map(WriteResultCodec::answer)
                     .orElseGet(StagedCommits::done);
         });
     }
 
-    private Applied.Builder forEachThatFits(RoundRows round, Function<ByteString, Applied.Builder> step) {
+    private Applied.Builder forEachThatFits(RoundRows transaction, Function<ByteString, Applied.Builder> step) {
         Applied.Builder answers = Applied.newBuilder();
-        for (ByteString name : round.getNamesList().asByteStringList()) {
+        for (ByteString name : transaction.getNamesList().asByteStringList()) {
             answers.addEach(shard.owns(name) ? step.apply(name) : elsewhere());
             if (shard.table().isEntryFull()) {
                 break;
@@ -152,7 +152,7 @@ final class StagedCommits {
         return Applied.newBuilder().setIsElsewhere(true);
     }
 
-    private static WriteId idOf(RoundName round) {
-        return new WriteId(round.getSeries(), round.getSequence(), round.getNumber());
+    private static WriteId idOf(RoundName transaction) {
+        return new WriteId(transaction.getSeries(), transaction.getSequence(), transaction.getNumber());
     }
 }

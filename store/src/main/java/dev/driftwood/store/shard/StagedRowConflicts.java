@@ -71,17 +71,18 @@ public final class StagedRowConflicts {
                 .build();
     }
 
-    public static List<RoundRows> byRound(List<KeyRows> keys) {
-        var rounds = new LinkedHashMap<RoundName, RoundRows.Builder>();
+    public static List<RoundRows> byTransaction(List<KeyRows> keys) {
+        var transactions = new LinkedHashMap<RoundName, RoundRows.Builder>();
         for (KeyRows key : keys) {
             key.getRowsList()
-                    .forEach(row -> rounds.computeIfAbsent(
+                    .forEach(row -> transactions
+                            .computeIfAbsent(
                                     row.getRound(),
-                                    round -> RoundRows.newBuilder()
-                                            .setRound(round)
+                                    transaction -> RoundRows.newBuilder()
+                                            .setRound(transaction)
                                             .setHoldsReaders(row.getHoldsReaders()))
                             .addNames(key.getName()));
         }
-        return rounds.values().stream().map(RoundRows.Builder::build).toList();
+        return transactions.values().stream().map(RoundRows.Builder::build).toList();
     }
 }

@@ -35,13 +35,13 @@ final class StagedRows {
         return RowDecoder.get(table, RowKeys.staged(name), KeyRows.parser()).orElse(KeyRows.getDefaultInstance());
     }
 
-    Optional<RowNote> find(ByteString name, RoundName round) {
+    Optional<RowNote> find(ByteString name, RoundName transaction) {
         return on(name).getRowsList().stream()
-                .filter(row -> row.getRound().equals(round))
+                .filter(row -> row.getRound().equals(transaction))
                 .findFirst();
     }
 
-    void add(RoundName round, Write write) {
+    void add(RoundName transaction, Write write) {
         List<Content> kept = ContentReferences.piecesOf(write).stream()
                 .map(piece -> ContentReferences.retain(table, state, piece))
                 .toList();
@@ -54,7 +54,7 @@ final class StagedRows {
                 write.getNameBytes(),
                 rows -> rows.addRows(RowNote.newBuilder()
                         .setSerial(serial)
-                        .setRound(round)
+                        .setRound(transaction)
                         .setHoldsReaders(write.getHoldsReaders())
                         .setKind(StagedRowConflicts.kindOf(write))
                         .setAppendedBytes(write.hasAppend() ? ContentReferences.sizeOf(write) : 0)));

@@ -1,7 +1,6 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.FormatVersion;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Version;
@@ -106,7 +105,7 @@ record VersionRetention(ShardUpdate shard, Write write) {
         return write.hasDelete()
                 && write.hasAdmittedBy()
                 && !write.getIsRestored()
-                && shard.table().commandFormat().compareTo(FormatVersion.V48) >= 0;
+                && !shard.table().isCommandFromV47OrEarlier();
     }
 
     private void keep(Version version) {

@@ -153,9 +153,9 @@ public final class WriteCommands {
         return content;
     }
 
-    public static RoundRows rowsOf(RoundName round, Collection<ObjectName> names) {
+    public static RoundRows rowsOf(RoundName transaction, Collection<ObjectName> names) {
         return RoundRows.newBuilder()
-                .setRound(round)
+                .setRound(transaction)
                 .addAllNames(names.stream().map(ObjectName::toString).toList())
                 .build();
     }

@@ -50,13 +50,13 @@ public final class WriteDeduplicator {
         return result;
     }
 
-    /** A round has a result for each of its keys, since a split can part them. These are forgotten with its id. */
-    static Optional<WriteResult> recallAt(Table table, WriteId round, ByteString name) {
-        return RowDecoder.get(table, keyOf(round, name), Result.parser()).map(WriteResultCodec::decode);
+    /** A transaction has a result for each of its keys, since a split can part them. These are forgotten with its id. */
+    static Optional<WriteResult> recallAt(Table table, WriteId transaction, ByteString name) {
+        return RowDecoder.get(table, keyOf(transaction, name), Result.parser()).map(WriteResultCodec::decode);
     }
 
-    static WriteResult rememberAt(Table table, WriteId round, ByteString name, WriteResult result) {
-        table.put(keyOf(round, name), WriteResultCodec.encode(result).toByteString());
+    static WriteResult rememberAt(Table table, WriteId transaction, ByteString name, WriteResult result) {
+        table.put(keyOf(transaction, name), WriteResultCodec.encode(result).toByteString());
         return result;
     }
 
@@ -85,8 +85,8 @@ public final class WriteDeduplicator {
         return RowKeys.write(id.writer(), id.sequence(), id.step());
     }
 
-    private static ByteString keyOf(WriteId round, ByteString name) {
-        return keyOf(round)
+    private static ByteString keyOf(WriteId transaction, ByteString name) {
+        return keyOf(transaction)
                 .concat(ByteString.copyFrom(HashAlgorithm.SHA_256.begin().digest(name.toByteArray())));
     }
 }

@@ -83,7 +83,7 @@ final class WriteGuard {
         return Optional.empty();
     }
 
-    /** A write names only a new file. Otherwise dropping the row of an aborted round would take it from the round that followed. */
+    /** A write names only a new file. Otherwise dropping the row of an aborted transaction would take it from the transaction that followed. */
     private static Optional<Refusal> refusalOfFile(Content content, Set<Ticket> earlier, ShardUpdate shard) {
         Ticket file = content.getFile().getTicket();
         if (isRetired(file, shard)

@@ -38,7 +38,7 @@ final class FileRebuilder {
     private final BlobStore shelf;
     private final ChunkFetcher puller;
     private final ByteRateLimiter throttle;
-    private final RepairWindow window = new RepairWindow(MonotonicClock.SYSTEM::nanos);
+    private final RepairFetchLimiter window = new RepairFetchLimiter(MonotonicClock.SYSTEM::nanos);
     private final Counter files;
     private final Counter bytes;
 

@@ -21,7 +21,7 @@ final class RepairWorkers {
     }
 
     RepairWorkers(long storeMemoryBytes) {
-        spare = new Semaphore(Math.clamp(storeMemoryBytes / BUDGET_BYTES_A_WORKER, 1, RepairWindow.MOST_CHUNKS));
+        spare = new Semaphore(Math.clamp(storeMemoryBytes / BUDGET_BYTES_A_WORKER, 1, RepairFetchLimiter.MOST_CHUNKS));
     }
 
     /** No job is running any more when this returns or throws. */

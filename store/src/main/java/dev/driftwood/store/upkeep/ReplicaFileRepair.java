@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaFileRepair implements PeriodicTask.Round {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFileRepair.class);
-    private static final int BATCH = FileWalk.BATCH;
+    private static final int BATCH = FileRepairCursor.BATCH;
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration QUERY_PATIENCE = Duration.ofSeconds(5);
 
@@ -45,8 +45,8 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     private final FileRebuilder fetcher;
     private final RepairWorkers workers;
     private final ShardId shard;
-    private final WantedFiles wanted = new WantedFiles(Deadline::after);
-    private final FileWalk walk;
+    private final FileRepairQueue wanted = new FileRepairQueue(Deadline::after);
+    private final FileRepairCursor walk;
 
     /** For the files that have been given up, the nodes that were asked. */
     private final Set<Set<NodeId>> vainSearches = ConcurrentHashMap.newKeySet();
@@ -69,7 +69,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         this.node = node;
         this.fetcher = fetcher;
         this.shard = shard;
-        this.walk = new FileWalk(node, shard);
+        this.walk = new FileRepairCursor(node, shard);
     }
 
     boolean isFitUnder(CommittedMembers roster) {

@@ -66,18 +66,18 @@ public final class StaleRowResolver implements PeriodicTask.Round {
                 .sum();
     }
 
-    /** The keys whose rows the last look could not resolve. A key counts once for each round. */
+    /** The keys whose rows the last look could not resolve. A key counts once for each transaction. */
     public int blockedKeys() {
         return blockedKeys;
     }
 
     private List<Step> stepsFor(List<KeyRows> keys, long lastOldSerial) {
         List<Step> steps = new ArrayList<>();
-        StagedRowConflicts.byRound(keys.stream()
+        StagedRowConflicts.byTransaction(keys.stream()
                         .map(key -> StagedRowConflicts.only(key, row -> row.getSerial() <= lastOldSerial))
                         .toList())
-                .forEach(
-                        round -> steps.add(new Step(round.getNamesCount(), deadline -> rows.resolve(round, deadline))));
+                .forEach(transaction -> steps.add(
+                        new Step(transaction.getNamesCount(), deadline -> rows.resolve(transaction, deadline))));
         keys.stream()
                 .filter(key -> key.getReservedFor() != 0 && key.getReservedAtSerial() <= lastOldSerial)
                 .forEach(key -> steps.add(new Step(1, deadline -> unreserve(key, deadline))));
@@ -90,7 +90,7 @@ public final class StaleRowResolver implements PeriodicTask.Round {
         var _ = port.propose(KeyHash.of(key.getName()), command, deadline);
     }
 
-    /** One home that is down must not keep the rounds of the others from being resolved. */
+    /** One home that is down must not keep the transactions of the others from being resolved. */
     private int keysLeftBy(Step step) {
         try {
             step.resolve().accept(Deadline.after(clock, INTERVAL));

@@ -12,12 +12,11 @@ import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.file.LostFileListener;
+import dev.driftwood.store.file.RetiredMemberFileLinks;
 import dev.driftwood.store.meter.StoreCounter;
-import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.StoredFile;
-import dev.driftwood.store.wire.Version;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +51,9 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     private final Node node;
     private final FileRebuilder fetcher;
     private final RepairWorkers workers;
-    private final DrainCheck drain;
+    private final DrainSafetyCheck drain;
     private final HomeLiveness homes;
+    private final UnreferencedFileCollector garbage;
     private final Counter damaged;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<PeriodicTask> nodeChores;
@@ -68,6 +67,19 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
             BlobStore shelf,
             DeletionFence custody,
             BooleanSupplier isStarved) {
+        public Duration tickPeriod() {
+            return ShardClockTicker.periodFor(settings);
+        }
+
+        /** Files can wait until this node has the CPU for them, or until its replicas are moved away. */
+        public PeriodicTask.Round unlessStarved(PeriodicTask.Round round) {
+            return () -> {
+                if (!isStarved.getAsBoolean()) {
+                    round.run();
+                }
+            };
+        }
+
         long scrubRate() {
             return settings.scrubRateFor(shelf.disks().usedBytes());
         }
@@ -87,19 +99,14 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         }
     }
 
-    public StoreMaintenance(
-            Node node,
-            BucketIds buckets,
-            BiPredicate<String, Version> recover,
-            Transport transport,
-            ChunkFetcher puller,
-            MeterRegistry meters) {
+    public StoreMaintenance(Node node, Transport transport, ChunkFetcher puller, MeterRegistry meters) {
         var offers = new LastCopyHandoff(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new FileRebuilder(node, puller, meters);
         this.workers = new RepairWorkers(node.settings().memoryBytes());
-        this.drain = new DrainCheck(node, offers);
+        this.drain = new DrainSafetyCheck(node, offers);
         this.homes = new HomeLiveness(node.shards(), MonotonicClock.SYSTEM);
+        this.garbage = new UnreferencedFileCollector(node, offers, meters);
         this.damaged = StoreCounter.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -116,19 +123,12 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
                 new PeriodicTask(
                         "store-scrub",
                         scrubLookInterval(node.settings()),
-                        unlessStarved(new Scrubber(node, this, meters))),
+                        node.unlessStarved(new Scrubber(node, InstantSource.system(), meters).ofFiles(this))),
                 new PeriodicTask(
                         "table-scrub",
                         scrubLookInterval(node.settings()),
-                        unlessStarved(new TableScrubber(node, InstantSource.system(), meters))),
-                new PeriodicTask(
-                        "store-sweep",
-                        ShardClockTicker.periodFor(node.settings()),
-                        unlessStarved(new UnreferencedFileCollector(node, offers, meters))),
-                new PeriodicTask(
-                        "store-orphans",
-                        ShardClockTicker.periodFor(node.settings()),
-                        unlessStarved(new OrphanCollector(node.shards(), buckets, recover))));
+                        node.unlessStarved(new Scrubber(node, InstantSource.system(), meters).ofTables())),
+                new PeriodicTask("store-sweep", node.tickPeriod(), node.unlessStarved(garbage)));
         offers.serve();
     }
 
@@ -145,12 +145,17 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         return crew != null && crew.restock().isFitUnder(replica.context().roster());
     }
 
+    /** The last erasure of which this node has no object file left. */
+    public long sweptErasure() {
+        return RetiredMemberFileLinks.areOnExtraDisks(node.settings().folders()) ? 0 : garbage.sweptErasure();
+    }
+
     /** It never blocks. */
     public FileHoldings holdings() {
         boolean lacksSome = node.shards().here().stream()
                 .map(crews::get)
                 .anyMatch(crew -> crew == null || crew.restock().lacksFiles());
-        Optional<DrainCheck.Premises> drained = drain.pass();
+        Optional<DrainSafetyCheck.Premises> drained = drain.pass();
         return new FileHoldings(
                 lacksSome || drained.filter(pass -> pass.disksAway() > 0).isPresent(),
                 crews.values().stream()
@@ -201,26 +206,16 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
 
     private Crew startCrew(ShardId shard) {
         ReplicaFileRepair restock = new ReplicaFileRepair(node, fetcher, workers, shard);
-        boolean ticksOften =
-                ShardClockTicker.periodFor(node.settings()).compareTo(RESTING_INTERVAL.multipliedBy(4)) < 0;
+        boolean ticksOften = node.tickPeriod().compareTo(RESTING_INTERVAL.multipliedBy(4)) < 0;
         Duration clockInterval = ticksOften ? LOOK_INTERVAL : RESTING_INTERVAL;
         Crew crew = new Crew(
                 restock,
-                new PeriodicTask("restock-" + shard, RESTING_INTERVAL, unlessStarved(restock)),
+                new PeriodicTask("restock-" + shard, RESTING_INTERVAL, node.unlessStarved(restock)),
                 new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, homes, shard)),
                 new AtomicLong(-1));
         crew.restocking().start();
         crew.clock().start();
         return crew;
-    }
-
-    /** Files can wait until this node has the CPU for them, or until its replicas are moved away. */
-    private PeriodicTask.Round unlessStarved(PeriodicTask.Round round) {
-        return () -> {
-            if (!node.isStarved().getAsBoolean()) {
-                round.run();
-            }
-        };
     }
 
     private int wantedFiles() {

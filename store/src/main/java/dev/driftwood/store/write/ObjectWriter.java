@@ -141,7 +141,7 @@ public final class ObjectWriter {
     public WriteResult put(
             PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill, Duration left)
             throws IOException {
-        try (var start = new BodyStart(body)) {
+        try (var start = new BufferedBodyPrefix(body)) {
             ProgressDeadline patience = ProgressDeadline.forStream(standstill, Deadline.after(left));
             Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline());
             if (pass.isEmpty()) {
@@ -179,7 +179,7 @@ public final class ObjectWriter {
 
     private WriteResult putFile(
             PutRequest request,
-            BodyStart start,
+            BufferedBodyPrefix start,
             ReadableByteChannel body,
             LongSupplier sendersClock,
             Pass pass,

@@ -77,7 +77,7 @@ public final class UploadingEncoder implements WriteEncoder {
                 .map(Change::name)
                 .collect(groupingBy(ObjectName::bucket, mapping(ObjectName::toString, toList())))
                 .forEach((bucket, names) -> buckets.admit(bucket, deadline)
-                        .ifPresent(pass -> passes.put(bucket, new SharedPass(pass, names))));
+                        .ifPresent(pass -> passes.put(bucket, new SharedWritePermit(pass, names))));
         return (change, causes, itsDeadline) -> encode(
                 change, causes, Optional.ofNullable(passes.get(change.name().bucket())), itsDeadline);
     }

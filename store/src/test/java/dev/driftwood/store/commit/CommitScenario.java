@@ -95,25 +95,25 @@ abstract class CommitScenario {
         return commits.prepare(ChangeSet.of(List.of(changes)), deadline());
     }
 
-    CommitResult stage(Round round, Change... changes) {
-        return prepare(changes).stage(round, 0, Optional.empty(), deadline());
+    CommitResult stage(Transaction transaction, Change... changes) {
+        return prepare(changes).stage(transaction, 0, Optional.empty(), deadline());
     }
 
-    Round staged(Change... changes) {
-        Round round = homes.open();
-        assertThat(stage(round, changes)).isEqualTo(STAGED);
-        return round;
+    Transaction staged(Change... changes) {
+        Transaction transaction = homes.open();
+        assertThat(stage(transaction, changes)).isEqualTo(STAGED);
+        return transaction;
     }
 
-    Round committed(Change... changes) {
-        Round round = staged(changes);
-        assertThat(homes.commit(round)).isTrue();
-        return round;
+    Transaction committed(Change... changes) {
+        Transaction transaction = staged(changes);
+        assertThat(homes.commit(transaction)).isTrue();
+        return transaction;
     }
 
-    Map<ObjectName, WriteResult.Written> finish(Round round, ObjectName... names) {
-        var writes = commits.apply(round, List.of(names), deadline());
-        homes.end(round);
+    Map<ObjectName, WriteResult.Written> finish(Transaction transaction, ObjectName... names) {
+        var writes = commits.apply(transaction, List.of(names), deadline());
+        homes.end(transaction);
         return writes;
     }
 

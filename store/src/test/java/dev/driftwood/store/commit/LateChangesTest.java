@@ -36,7 +36,7 @@ class LateChangesTest extends CommitScenario {
         assertThat(early.stage(homes.open(), 0, Optional.empty(), deadline()))
                 .isEqualTo(new CommitResult.Conflict(LOW));
 
-        Round again = homes.open();
+        Transaction again = homes.open();
         assertThat(rename().stage(again, 0, Optional.empty(), deadline())).isEqualTo(STAGED);
         assertThat(homes.commit(again)).isTrue();
         assertThat(lookUp(HIGH).current().orElseThrow().metadata().user()).containsEntry("@tags", "keep=yes");
@@ -44,8 +44,8 @@ class LateChangesTest extends CommitScenario {
 
     @Test
     void ofTwoRoundsThatAddToWhatTheOtherHasListedOnlyTheOlderCommits() {
-        Round older = staged(blind(LOW, putting("mine")));
-        Round younger = staged(blind(HIGH, putting("mine")));
+        Transaction older = staged(blind(LOW, putting("mine")));
+        Transaction younger = staged(blind(HIGH, putting("mine")));
 
         assertThat(mustGiveWay(younger)).isTrue();
         assertThat(mustGiveWay(older)).isFalse();
@@ -53,17 +53,17 @@ class LateChangesTest extends CommitScenario {
         assertThat(homes.commit(older)).isTrue();
     }
 
-    /** A client adds to the range after the round has listed it again. If it then misses the round's write, it has come first. */
+    /** A client adds to the range after the transaction has listed it again. If it then misses the transaction's write, it has come first. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRoundThatHasListedDoesNotCommitAfterAReaderHasMissedIt(boolean readsByListing) {
-        Round round = stagedHavingListed();
+        Transaction transaction = stagedHavingListed();
 
         write(HIGH, putting("added"));
         assertThat(readsByListing ? keys(10).contains(LOW.key()) : read(LOW).isPresent())
                 .isFalse();
 
-        assertThat(homes.commit(round)).isFalse();
+        assertThat(homes.commit(transaction)).isFalse();
     }
 
     @Test
@@ -76,8 +76,8 @@ class LateChangesTest extends CommitScenario {
         assertThat(elapsed()).as("the reader's wait").isZero();
     }
 
-    private Round stagedHavingListed() {
-        Inputs listed = new Inputs() {
+    private Transaction stagedHavingListed() {
+        TransactionReadSet listed = new TransactionReadSet() {
             @Override
             public Map<ObjectName, KeyStamp> oldest() {
                 return Map.of();
@@ -89,16 +89,17 @@ class LateChangesTest extends CommitScenario {
             }
         };
         var index = new ChangeSet(List.of(blind(LOW, putting("empty"))), listed, List.of(), 0, Optional.empty());
-        Round round = homes.open();
-        assertThat(commits.prepare(index, deadline()).stage(round, 0, Optional.empty(), deadline()))
+        Transaction transaction = homes.open();
+        assertThat(commits.prepare(index, deadline()).stage(transaction, 0, Optional.empty(), deadline()))
                 .isEqualTo(STAGED);
-        return round;
+        return transaction;
     }
 
-    private boolean mustGiveWay(Round round) {
+    private boolean mustGiveWay(Transaction transaction) {
         var told = new AtomicBoolean();
         Scan all = Scan.newBuilder().setPrefix("box/").setLimit(10).build();
-        var _ = rows.scanAsRound(round, () -> told.set(true), all, scan -> shards.scan(LOW.hash(), scan), deadline());
+        var _ = rows.scanAsTransaction(
+                transaction, () -> told.set(true), all, scan -> shards.scan(LOW.hash(), scan), deadline());
         return told.get();
     }
 

@@ -146,14 +146,14 @@ class OutputOrderTest extends CommitScenario {
 
     private record Read(
             Map<ObjectName, KeyStamp> oldest, Map<ObjectName, Long> newest, boolean hasOthers, long outputBefore)
-            implements Inputs {
+            implements TransactionReadSet {
         @Override
         public long versionBeforeReading(ObjectName output) {
             return outputBefore;
         }
     }
 
-    private PreparedChanges run(Inputs inputs) {
+    private PreparedChanges run(TransactionReadSet inputs) {
         return commits.prepare(
                 new ChangeSet(List.of(blind(OUTPUT, putting("made"))), inputs, List.of(), 0, Optional.empty()),
                 deadline());

@@ -38,13 +38,13 @@ class StagedRowsTest extends CommitScenario {
     @Test
     void nobodySeesAnOpenRoundAndEverybodySeesAllOfACommittedOne() {
         write(LOW, putting("old"));
-        Round round = staged(blind(LOW, DELETE), blind(HIGH, putting("new")));
+        Transaction transaction = staged(blind(LOW, DELETE), blind(HIGH, putting("new")));
         assertThat(read(LOW)).contains("old");
         assertThat(read(HIGH)).isEmpty();
         assertThat(keys(10)).containsExactly(LOW.key());
         assertThat(elapsed()).as("the readers' wait").isZero();
 
-        homes.commit(round);
+        homes.commit(transaction);
 
         assertThat(read(HIGH)).contains("new");
         assertThat(keys(10)).containsExactly(HIGH.key());
@@ -70,8 +70,8 @@ class StagedRowsTest extends CommitScenario {
 
     @Test
     void aReaderLooksAgainIfTheRoundFinishesBeforeItAsks() {
-        Round round = committed(blind(LOW, putting("new")));
-        shards.afterLook = () -> finish(round, LOW);
+        Transaction transaction = committed(blind(LOW, putting("new")));
+        shards.afterLook = () -> finish(transaction, LOW);
 
         assertThat(read(LOW)).contains("new");
     }
@@ -90,26 +90,26 @@ class StagedRowsTest extends CommitScenario {
 
     @Test
     void aRowAppliesOnceHoweverLateItsCommandsComeAgain() {
-        Round round = committed(blind(LOW, appending("line")));
+        Transaction transaction = committed(blind(LOW, appending("line")));
         assertThat(read(LOW)).contains("line");
-        var versions = commits.apply(round, List.of(LOW), deadline());
+        var versions = commits.apply(transaction, List.of(LOW), deadline());
 
         List.copyOf(shards.log).forEach(sent -> shards.apply(sent.key(), sent.command()));
 
         assertThat(versions.get(LOW)).extracting(WriteResult.Written::version).isEqualTo(1L);
-        assertThat(finish(round, LOW)).isEqualTo(versions);
+        assertThat(finish(transaction, LOW)).isEqualTo(versions);
         assertThat(read(LOW)).contains("line");
     }
 
     @Test
     void theMarkMakesAShardForgetARoundAndRefuseIt() {
-        Round round = committed(blind(LOW, appending("line")));
-        finish(round, LOW);
+        Transaction transaction = committed(blind(LOW, appending("line")));
+        finish(transaction, LOW);
 
-        var _ = commits.settle(homes.open(), HIGH, round.sequence() + 1, deadline());
+        var _ = commits.settle(homes.open(), HIGH, transaction.sequence() + 1, deadline());
 
-        assertThat(commits.apply(round, List.of(LOW), deadline())).isEmpty();
-        assertThat(stage(round, blind(LOW, appending("line")))).isEqualTo(new CommitResult.Barred());
+        assertThat(commits.apply(transaction, List.of(LOW), deadline())).isEmpty();
+        assertThat(stage(transaction, blind(LOW, appending("line")))).isEqualTo(new CommitResult.Barred());
         assertThat(shards.stagedKeys()).isZero();
     }
 
@@ -156,11 +156,12 @@ class StagedRowsTest extends CommitScenario {
     @Test
     void aPromisedVersionIsMadeEvenIfTheFloorRisesAfterItWasStaged() {
         KeyState key = lookUp(LOW);
-        Round round = committed(new Change(LOW, Optional.of(key.stamp()), appending("two"), key.nextVersion() + 1));
+        Transaction transaction =
+                committed(new Change(LOW, Optional.of(key.stamp()), appending("two"), key.nextVersion() + 1));
         IntStream.range(0, 5).forEach(_ -> write(HIGH, DELETE));
         shards.collect();
 
-        assertThat(finish(round, LOW).get(LOW))
+        assertThat(finish(transaction, LOW).get(LOW))
                 .extracting(WriteResult.Written::version)
                 .isEqualTo(key.nextVersion() + 1);
     }
@@ -185,8 +186,8 @@ class StagedRowsTest extends CommitScenario {
 
     @Test
     void blindAppendsLandInTheOrderOfTheirCommits() {
-        Round first = committed(blind(LOW, appending("a")), blind(HIGH, appending("a")));
-        Round second = committed(blind(LOW, appending("b")), blind(HIGH, appending("b")));
+        Transaction first = committed(blind(LOW, appending("a")), blind(HIGH, appending("a")));
+        Transaction second = committed(blind(LOW, appending("b")), blind(HIGH, appending("b")));
         write(LOW, appending("c"));
         finish(second, LOW, HIGH);
         finish(first, LOW, HIGH);
@@ -199,8 +200,8 @@ class StagedRowsTest extends CommitScenario {
     @Test
     void blindAppendsOfV40StillShareAKeyInEveryPath() {
         shards.tableOf(LOW.hash()).takeCommandsFrom(FormatVersion.V40);
-        Round first = committed(blind(LOW, appending("a")));
-        Round aborted = staged(blind(LOW, appending("never")));
+        Transaction first = committed(blind(LOW, appending("a")));
+        Transaction aborted = staged(blind(LOW, appending("never")));
         staged(blind(LOW, appending("open")));
         write(LOW, appending("b"));
         homes.end(aborted);
@@ -226,21 +227,21 @@ class StagedRowsTest extends CommitScenario {
                 .build();
         var huge = new ContentPiece.Uploaded(nearlyAll.toByteString(), ObjectMachine.MAX_OBJECT_BYTES - 3);
         write(LOW, new KeyEdit.Append(List.of(huge)));
-        Round round = committed(blind(LOW, appending("ab")));
+        Transaction transaction = committed(blind(LOW, appending("ab")));
 
         assertThat(commitOne(blind(LOW, appending("cd"))))
                 .isEqualTo(new CommitResult.Rejected(LOW, WriteResult.Reason.TOO_LARGE));
-        assertThat(finish(round, LOW)).containsKey(LOW);
+        assertThat(finish(transaction, LOW)).containsKey(LOW);
     }
 
     @Test
     void aWriterAbortsARoundThatStaysOpenForASecond() {
-        Round round = staged(blind(LOW, putting("slow")));
+        Transaction transaction = staged(blind(LOW, putting("slow")));
 
         write(LOW, putting("plain"));
 
         assertThat(elapsed()).isBetween(Duration.ofSeconds(1), Duration.ofMillis(1100));
-        assertThat(homes.commit(round)).isFalse();
+        assertThat(homes.commit(transaction)).isFalse();
         assertThat(read(LOW)).contains("plain");
     }
 
@@ -255,8 +256,8 @@ class StagedRowsTest extends CommitScenario {
 
     @Test
     void ofTwoRoundsTheYoungerGivesWayAtOnceAndTheOlderWaits() {
-        Round older = homes.open();
-        Round middle = staged(blind(LOW, putting("middle")));
+        Transaction older = homes.open();
+        Transaction middle = staged(blind(LOW, putting("middle")));
 
         assertThat(stage(homes.open(), blind(LOW, putting("younger")))).isEqualTo(new CommitResult.GaveWay(LOW));
         assertThat(elapsed()).isZero();
@@ -271,12 +272,12 @@ class StagedRowsTest extends CommitScenario {
         shards.beforeProposal = command -> {
             if (command.hasWrite()) {
                 assertThat(others.incrementAndGet()).isLessThan(10);
-                Round round = homes.open();
-                var stage = StageRows.newBuilder().setRound(round.toWire());
+                Transaction transaction = homes.open();
+                var stage = StageRows.newBuilder().setRound(transaction.toWire());
                 stage.getChangesBuilder()
                         .addWrites(WriteCommands.change(blind(LOW, appending("b")), List.of(), Instant.EPOCH));
                 shards.apply(LOW.hash(), Command.newBuilder().setStage(stage).build());
-                homes.commit(round);
+                homes.commit(transaction);
             }
         };
 
@@ -293,7 +294,7 @@ class StagedRowsTest extends CommitScenario {
 
         write(LOW, appending("line"));
 
-        assertThat(elapsed()).isBetween(KeyTurn.LONGEST_LEASE, KeyTurn.LONGEST_LEASE.plusMillis(100));
+        assertThat(elapsed()).isBetween(KeyLock.LONGEST_LEASE, KeyLock.LONGEST_LEASE.plusMillis(100));
         assertThat(shards.stagedKeys()).isZero();
     }
 
@@ -343,12 +344,12 @@ class StagedRowsTest extends CommitScenario {
 
     @Test
     void rowsFollowASplitThatNoMapHasHeardOf() {
-        Round round = committed(blind(LOW, putting("low")), blind(HIGH, putting("high")));
+        Transaction transaction = committed(blind(LOW, putting("low")), blind(HIGH, putting("high")));
         shards.split();
         shards.collect();
         assertThat(shards.stagedKeys()).isEqualTo(2);
 
-        assertThat(finish(round, LOW, HIGH)).containsOnlyKeys(LOW, HIGH);
+        assertThat(finish(transaction, LOW, HIGH)).containsOnlyKeys(LOW, HIGH);
         finish(committed(blind(LOW, appending("er")), blind(HIGH, appending("er"))), LOW, HIGH);
 
         assertThat(read(LOW)).contains("lower");
@@ -358,14 +359,14 @@ class StagedRowsTest extends CommitScenario {
 
     @Test
     void anEventIsQueuedWhenItsRowIsAppliedAndNeverForOneThatIsDropped() {
-        Round aborted = staged(blind(HIGH, putting("never")));
-        Round round = committed(blind(LOW, putting("new")));
+        Transaction aborted = staged(blind(HIGH, putting("never")));
+        Transaction transaction = committed(blind(LOW, putting("new")));
         var outbox = Outbox.beside(shards.tableOf(LOW.hash()).of(ObjectMachine.ID));
         assertThat(outbox.events(TRIGGER, Stage.WAITING, 0)).isEmpty();
 
         commits.drop(aborted, List.of(HIGH), deadline());
-        finish(round, LOW);
-        finish(round, LOW);
+        finish(transaction, LOW);
+        finish(transaction, LOW);
 
         assertThat(outbox.events(TRIGGER, Stage.WAITING, 0))
                 .map(Event::getObject)
@@ -377,11 +378,12 @@ class StagedRowsTest extends CommitScenario {
         Change[] changes = IntStream.range(0, 600)
                 .mapToObj(i -> blind(name("k".repeat(500) + i), putting("x".repeat(5000))))
                 .toArray(Change[]::new);
-        Round round = committed(changes);
+        Transaction transaction = committed(changes);
         shards.tableOf(LOW.hash()).of(ObjectMachine.ID).fillEveryEntry();
 
         assertThat(keys(1000)).hasSize(changes.length);
-        assertThat(commits.apply(round, prepare(changes).names(), deadline())).hasSize(changes.length);
+        assertThat(commits.apply(transaction, prepare(changes).names(), deadline()))
+                .hasSize(changes.length);
     }
 
     @Test
@@ -436,31 +438,31 @@ class StagedRowsTest extends CommitScenario {
         assertThat(changes.forOneEntryAt(LOW.hash())).isEmpty();
         assertThat(read(LOW)).isEmpty();
 
-        Round round = homes.open();
+        Transaction transaction = homes.open();
         MemoryTable home = shards.tableOf(LOW.hash());
         ApplyContext context = shards.contextOf(LOW.hash());
         HomeShardChanges.Answer plan = HomeShardChanges.stage(
-                round, 0, changes.forPlanAt(LOW.hash()).orElseThrow(), Optional.empty(), home, context);
-        assertThat(changes.stage(round, 0, Optional.of(plan.encoded()), deadline()))
+                transaction, 0, changes.forPlanAt(LOW.hash()).orElseThrow(), Optional.empty(), home, context);
+        assertThat(changes.stage(transaction, 0, Optional.of(plan.encoded()), deadline()))
                 .isEqualTo(STAGED);
-        homes.commit(round);
+        homes.commit(transaction);
 
         assertThat(shards.log).hasSize(1);
-        assertThat(HomeShardChanges.apply(round, changes.names(), home, context))
+        assertThat(HomeShardChanges.apply(transaction, changes.names(), home, context))
                 .containsOnlyKeys(LOW);
         assertThat(read(HIGH)).contains("high");
     }
 
     @Test
     void aSingleChangeKeepsItsFirstResultAndIsBarredOnceSettled() {
-        Round conflicted = homes.open();
+        Transaction conflicted = homes.open();
         Change stale = checked(LOW, putting("stale"));
         write(LOW, DELETE);
         assertThat(prepare(stale).commitOne(conflicted, 0, () -> deadline())).isEqualTo(new CommitResult.Conflict(LOW));
         shards.collect();
         assertThat(prepare(stale).commitOne(conflicted, 0, () -> deadline())).isEqualTo(new CommitResult.Conflict(LOW));
 
-        Round settled = homes.open();
+        Transaction settled = homes.open();
         assertThat(commits.settle(settled, LOW, 0, deadline())).isEmpty();
         assertThat(prepare(stale).commitOne(settled, 0, () -> deadline())).isEqualTo(new CommitResult.Barred());
         assertThat(read(LOW)).isEmpty();

@@ -256,14 +256,14 @@ class DiskSetTest {
         Path retired = folder.resolve("retired");
         Files.createDirectories(retired.resolve("groups"));
 
-        RetiredFiles.keep(folders, retired);
+        RetiredMemberFileLinks.keep(folders, retired);
         for (StoredFile file : files) {
             store.delete(file.getTicket());
         }
-        RetiredFiles.keepOnly(folders, List.of(retired));
+        RetiredMemberFileLinks.keepOnly(folders, List.of(retired));
         assertThat(filesIn(folder)).hasSize(FILES);
 
-        RetiredFiles.keepOnly(folders, List.of());
+        RetiredMemberFileLinks.keepOnly(folders, List.of());
         assertThat(filesIn(second)).isEmpty();
     }
 

@@ -7,7 +7,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ShardsInMemory;
-import dev.driftwood.store.shard.NameRollUp;
+import dev.driftwood.store.shard.CommonPrefixRollUp;
 import dev.driftwood.store.shard.RowDecoder;
 import dev.driftwood.store.wire.IndexCommand;
 import dev.driftwood.store.wire.IndexEntry;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RangeListTest {
     private static final IndexId INDEX =
             IndexId.newBuilder().setBucket("box").setGeneration(1).build();
-    private static final NameRollUp ALL = new NameRollUp("box/", "");
+    private static final CommonPrefixRollUp ALL = new CommonPrefixRollUp("box/", "");
 
     private final ShardsInMemory shards = new ShardsInMemory(4, 100);
 

@@ -14,7 +14,7 @@ import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.OtherShardSilent;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.index.IndexMachine;
 import dev.driftwood.store.index.RangeCollector;
 import dev.driftwood.store.object.Listing;
@@ -136,14 +136,14 @@ class IndexedListingTest extends ListingScenario {
     @Test
     void aCommittedRowIsListedBeforeItsWriterHasAppliedIt() {
         indexEverything();
-        Round round = homes.open();
+        Transaction transaction = homes.open();
         var edit = new KeyEdit.Put(List.of(new ContentPiece.Bytes(ByteString.EMPTY)), Metadata.NONE);
         store.commits()
                 .prepare(ChangeSet.of(List.of(new Change(name("staged"), Optional.empty(), edit, 0))), deadline())
-                .stage(round, 0, Optional.empty(), deadline());
+                .stage(transaction, 0, Optional.empty(), deadline());
         assertThat(keys("")).isEmpty();
 
-        assertThat(homes.commit(round)).isTrue();
+        assertThat(homes.commit(transaction)).isTrue();
 
         assertThat(keys("")).containsExactly("staged");
     }
@@ -253,7 +253,7 @@ class IndexedListingTest extends ListingScenario {
     @Test
     void foldersThatAreOftenMissedGetAnIndexThatOtherWritesDoNotTouch() {
         put("old.jpg/small");
-        for (String missing : numbered("out/", MissingFolders.MISSES_WORTH_AN_INDEX)) {
+        for (String missing : numbered("out/", FolderMissCounter.MISSES_WORTH_AN_INDEX)) {
             listings.noteMissingFolder(BUCKET, missing + ".jpg/");
         }
         listings.tend();

@@ -79,7 +79,7 @@ abstract class ListingScenario {
                 Optional.of((long) MIB),
                 hour);
         store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), shards, meters);
-        store.resolveRoundsAt(homes);
+        store.resolveTransactionsAt(homes);
         listings = store.listings();
         store.createBucket(BUCKET, deadline());
     }

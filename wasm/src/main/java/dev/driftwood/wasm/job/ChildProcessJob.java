@@ -92,12 +92,9 @@ public final class ChildProcessJob implements AutoCloseable {
         return cpuTime.compareTo(cpuLimit) > 0;
     }
 
-    /** Returns the exit status. */
-    public int run(ProcessBuilder command) throws IOException, InvalidModuleException {
-        return run(command, TIME_LIMIT, () -> {});
-    }
-
     /**
+     * Returns the exit status.
+     *
      * @param limit applies to running the command, and separately to waiting for its memory
      * @param meanwhile is run on this thread about once a second while the command runs
      */

@@ -81,18 +81,6 @@ public final class MappedBytes {
         return new MappedBytes(bytes.asSlice(from, length));
     }
 
-    /** It may read all of them. The part must not be empty. */
-    public boolean contains(byte[] part) {
-        MemorySegment wanted = MemorySegment.ofArray(part);
-        for (long at = 0; at + part.length <= size(); at++) {
-            if (bytes.get(JAVA_BYTE, at) == part[0]
-                    && MemorySegment.mismatch(bytes, at, at + part.length, wanted, 0, part.length) < 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     public byte[] toByteArray() {
         return bytes.toArray(JAVA_BYTE);
     }

@@ -52,7 +52,7 @@ class ChildProcessJobTest {
     void processesThatOutgrowTheLimitAreKilledAndTheModuleIsRefused() throws Exception {
         var budget = new Budget(80 * MIB, _ -> true);
         try (var job = new ChildProcessJob(budget)) {
-            assertThatThrownBy(() -> job.run(script(job)))
+            assertThatThrownBy(() -> job.run(script(job), ChildProcessJob.TIME_LIMIT, () -> {}))
                     .isInstanceOf(InvalidModuleException.class)
                     .hasMessageContaining("too much memory to compile: this node allows 80 MiB");
         }
@@ -74,7 +74,8 @@ class ChildProcessJobTest {
         try (var job = new ChildProcessJob(budget)) {
             leased[0] = () -> job.file("leased").toFile().mkdir();
 
-            assertThat(job.run(script(job))).isZero();
+            assertThat(job.run(script(job), ChildProcessJob.TIME_LIMIT, () -> {}))
+                    .isZero();
             assertThat(job.complaint()).isEqualTo("" + 100 * MIB);
             assertThat(Files.readAllLines(job.file("starts"))).hasSizeGreaterThan(1);
         }

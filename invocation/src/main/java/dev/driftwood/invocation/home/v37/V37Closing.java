@@ -17,7 +17,7 @@ import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.KeyStamp;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import java.util.List;
@@ -57,7 +57,7 @@ public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock
     /** Returns nothing if it was not applied. A write of the function's is confirmed or barred, and home's own is sent first. */
     private Optional<WriteResult.Written> settleLastWrite(InvocationNumber number, Entry closing) {
         var name = ObjectName.parse(closing.getV37OpenKey());
-        Round write = number.round(closing.getV37Intents() - 1, closing.getRequest());
+        Transaction write = number.transaction(closing.getV37Intents() - 1, closing.getRequest());
         Deadline deadline = Deadline.after(clock, InvocationDeadline.CALL_PATIENCE);
         if (closing.getV37ReleasesCount() > 0) {
             long version = closing.getV37ReleasesList().getLast().getVersion();

@@ -21,6 +21,7 @@ public final class RatisPatches {
             RatisInternals.class,
             RefusedVotePatch.class,
             RepeatedAppendPatch.class,
+            SegmentEndPatch.class,
             SelfElectionPatch.class,
             StaleConfigurationPatch.class,
             StuckClosePatch.class,

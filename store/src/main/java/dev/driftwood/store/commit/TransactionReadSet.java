@@ -1,0 +1,48 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.store.object.ObjectName;
+import java.util.Map;
+
+/** What the writer of a {@link ChangeSet} has read. The defaults suit one that has only looked up each of some keys once. */
+public interface TransactionReadSet {
+    /** The first state that it found of each key. */
+    Map<ObjectName, KeyStamp> oldest();
+
+    /** The last version that it found, of the keys that it saw change. */
+    default Map<ObjectName, Long> newest() {
+        return Map.of();
+    }
+
+    /** Whether it has read more than those keys, as by a listing. */
+    default boolean hasOthers() {
+        return false;
+    }
+
+    /** Reads those others again. */
+    default boolean haveOthersChanged() {
+        return false;
+    }
+
+    /** Whether the changes may be committed only by a staged transaction, which has found the writer's listings unchanged. */
+    default boolean checksListings() {
+        return false;
+    }
+
+    /** Lists again, for a transaction that has all its rows. An older transaction that is about to change a listing counts as having done so. */
+    default boolean haveListingsChangedFor(Transaction staged) {
+        return false;
+    }
+
+    /** A version that the output had before the writer read anything, or 0. */
+    default long versionBeforeReading(ObjectName output) {
+        return 0;
+    }
+
+    /** Says that the conflict which follows arose because this output may be from later inputs. */
+    default void noteHeldBackAt(ObjectName output) {}
+
+    /** The ids of the buckets that the writer has met, by their names. It writes to no other bucket of such a name. */
+    default Map<String, Long> bucketIds() {
+        return Map.of();
+    }
+}
