@@ -83,7 +83,7 @@ public enum FormatVersion {
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
-    private static final List<FormatVersion> RELEASED = List.of(V37, V40, V47, V52);
+    private static final List<FormatVersion> RELEASED = List.of(V37, V40, V47, V51);
 
     /** The versions from which a cluster rolls to this release without a stop, the oldest first. V37 could speak to no other. */
     private static final List<FormatVersion> ALSO_SPOKEN = List.of();

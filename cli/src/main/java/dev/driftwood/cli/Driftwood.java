@@ -4,7 +4,6 @@ import dev.driftwood.base.Release;
 import dev.driftwood.cli.author.BuildCommand;
 import dev.driftwood.cli.author.RunCommand;
 import dev.driftwood.cli.backup.BackupCommand;
-import dev.driftwood.cli.backup.EraseCommand;
 import dev.driftwood.cli.backup.RestoreCommand;
 import dev.driftwood.cli.backup.UndeleteCommand;
 import dev.driftwood.cli.bench.BenchCommand;
@@ -85,7 +84,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PutCommand.class,
             GetCommand.class,
             UndeleteCommand.class,
-            EraseCommand.class,
             OriginCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -8,7 +8,6 @@ import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.BucketEndpoints;
 import dev.driftwood.gateway.api.ClusterEndpoints;
 import dev.driftwood.gateway.api.Endpoint;
-import dev.driftwood.gateway.api.ErasureEndpoints;
 import dev.driftwood.gateway.api.FailureEndpoints;
 import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
@@ -119,7 +118,6 @@ public final class Gateway implements AutoCloseable {
         var renditions = new RenditionEndpoints(
                 node.functions().renditions(), authenticator, objects, settings.renditionMaxAge(), clock);
         var surveys = new ShardSurveyLimiter();
-        var presets = new PresetEndpoints(renditions, node.functions().functions(), node.store());
         List<Endpoint> endpoints = Stream.of(
                         new InvocationEndpoints(
                                         node.functions().invocations(),
@@ -128,15 +126,7 @@ public final class Gateway implements AutoCloseable {
                                         node.functions()::countRefusal)
                                 .endpoints(),
                         renditions.endpoints(),
-                        presets.endpoints(),
-                        new ErasureEndpoints(
-                                        node.store(),
-                                        node.functions(),
-                                        s3::abortUploadsUnder,
-                                        presets::urlsUnder,
-                                        !settings.imgproxy().keys().isEmpty(),
-                                        clock)
-                                .endpoints(),
+                        new PresetEndpoints(renditions, node.functions().functions(), node.store()).endpoints(),
                         new ImgproxyEndpoints(renditions, settings.imgproxy(), node.store()).endpoints(),
                         renditions.endpoints(),
                         new WorkflowEndpoints(

@@ -6,12 +6,9 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -60,14 +57,6 @@ public interface Groups extends GroupCalls {
      * is asked only once the replica has applied the roster that names it as a listener.
      */
     void promoteWhen(Predicate<Replica> condition);
-
-    /** While this holds, a replica that was set aside is deleted as soon as its group is whole. It is polled, and may block. */
-    default void keepNoCopiesOnce(BooleanSupplier erased) {}
-
-    /** This node's folders that may have what a {@linkplain Replica#purge purge} for that erasure removes. */
-    default List<Path> leftoversOf(long erasure) throws IOException {
-        return List.of();
-    }
 
     /** Has this node's {@link ReplicaHealthReport} say this of its files. It must not block. */
     default void reportFiles(Supplier<FileHoldings> holdings) {}

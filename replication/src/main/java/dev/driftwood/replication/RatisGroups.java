@@ -43,7 +43,6 @@ import dev.driftwood.replication.witness.Witnesses;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -53,7 +52,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -73,7 +71,6 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final GroupRouter router;
     private final ReplicaMaintenance upkeep;
     private final PeriodicTask collector;
-    private volatile BooleanSupplier hasErased = () -> false;
     private final PeriodicTask reporter;
     private volatile Supplier<FileHoldings> fileHoldings = () -> FileHoldings.NO_FILES;
     private volatile CommandGate gate = CommandGate.OPEN;
@@ -154,12 +151,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         collector = new PeriodicTask(
                 "discarded-copies",
                 DiscardedCopyCollector.INTERVAL,
-                new DiscardedCopyCollector(
-                        host,
-                        router::stateOf,
-                        () -> hasErased.getAsBoolean(),
-                        InstantSource.system(),
-                        MonotonicClock.SYSTEM));
+                new DiscardedCopyCollector(host, router::stateOf, InstantSource.system(), MonotonicClock.SYSTEM));
     }
 
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
@@ -320,16 +312,6 @@ public final class RatisGroups implements Groups, AutoCloseable {
     @Override
     public void onApplied(Consumer<Replica> listener) {
         appliedListeners.add(listener);
-    }
-
-    @Override
-    public void keepNoCopiesOnce(BooleanSupplier erased) {
-        hasErased = erased;
-    }
-
-    @Override
-    public List<Path> leftoversOf(long erasure) throws IOException {
-        return DiscardedCopyCollector.leftoversOf(erasure, host.identity());
     }
 
     @Override

@@ -46,12 +46,6 @@ public interface Replica {
         return 0;
     }
 
-    /**
-     * Has its files lose, in the background, all that its state has dropped so far, unless they were purged for this number or a higher one. Its
-     * log needs one more entry for that. It never blocks.
-     */
-    default void purge(long erasure) {}
-
     /** One of the files that hold the table. A later file has a higher number. */
     record TableFile(long number, long bytes) {}
 

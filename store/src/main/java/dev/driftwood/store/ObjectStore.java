@@ -3,7 +3,6 @@ package dev.driftwood.store;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.commit.TransactionDecider;
-import dev.driftwood.store.erasure.Erasures;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
@@ -104,8 +103,6 @@ public interface ObjectStore extends ObjectCalls {
     BucketVersioning versioning();
 
     Origins origins();
-
-    Erasures erasures();
 
     /**
      * The condition under which a write directly follows that version or delete marker, however late it is applied. Nothing if

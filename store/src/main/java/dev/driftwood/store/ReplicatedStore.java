@@ -29,8 +29,6 @@ import dev.driftwood.store.commit.TransactionDecider;
 import dev.driftwood.store.copy.DownloadTracker;
 import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
-import dev.driftwood.store.erasure.Erasures;
-import dev.driftwood.store.erasure.PrefixEraser;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BufferPool;
 import dev.driftwood.store.file.DeletionFence;
@@ -114,7 +112,6 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final BucketLifecycles lifecycles;
     private final BucketVersioning versioning;
     private final Origins origins;
-    private final Erasures erasures;
     private final LifecycleEnforcer enforcer;
     private final ShardSizes sizes;
 
@@ -162,10 +159,9 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var indexes = new BucketIndexes(catalog, BucketEntries.BUCKETS, groups, shards::lastRevival);
         var listed = new Listings.Node(groups, maps::current, shards, rows, catalog);
         listings = new Listings(listed, indexes, sixteenth, MonotonicClock.SYSTEM);
-        var copies = new FileCache(shelf, cacheBytes, heat, System::nanoTime);
         RemoteFiles remote = new RemoteFiles(
                 puller,
-                copies,
+                new FileCache(shelf, cacheBytes, heat, System::nanoTime),
                 new DownloadTracker(transport, maps, liveness),
                 new Budget("read-ahead", 3 * sixteenth),
                 meters);
@@ -194,14 +190,6 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
         origins = new Origins(new Origins.Node(this, transport, groups, maps::current, shards, MonotonicClock.SYSTEM));
-        erasures = new Erasures(
-                new PrefixEraser(this, shards, InstantSource.system(), MonotonicClock.SYSTEM),
-                transport,
-                groups,
-                maps::current,
-                copies,
-                settings.keepReplaced());
-        erasures.await("object files", upkeep::sweptErasure);
 
         turns = new LockService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
         turns.serve();
@@ -265,11 +253,6 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     private void copyFromOrigin(ObjectName name, Deadline deadline) {
         origins.copy(name, deadline);
-    }
-
-    @Override
-    public Erasures erasures() {
-        return erasures;
     }
 
     @Override

@@ -95,25 +95,6 @@ class OriginTest extends StoreScenario {
     }
 
     @Test
-    void anErasedKeyNeverComesBackWhetherItWasCopiedOnItsWayOrNotYetAskedFor() {
-        List.of("u/1/copied", "u/1/unread", "u/10/other").forEach(key -> origin.put(key, "old"));
-        assertThat(read("u/1/copied")).contains("old");
-
-        assertThat(readDuring(
-                        "u/1/late",
-                        _ -> store.erasures()
-                                .eraser()
-                                .erase(store.bucket(BUCKET, deadline()).orElseThrow(), "u/1/")))
-                .isEmpty();
-
-        origin.beforeReply = () -> {};
-        rig.ageEverything();
-        assertThat(List.of("u/1/copied", "u/1/unread", "u/1/late"))
-                .allMatch(key -> read(key).isEmpty());
-        assertThat(list("", "", 10)).containsExactly("u/10/other");
-    }
-
-    @Test
     void aCopyThatOutlastsTheFollowingIsNotApplied() {
         assertThat(readDuring("late", _ -> store.origins().settings().remove(BUCKET, deadline())))
                 .isEmpty();

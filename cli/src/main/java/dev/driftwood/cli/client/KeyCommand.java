@@ -60,10 +60,6 @@ public final class KeyCommand {
         @Option(names = "--delete-versions", description = "May delete versions of what it may write, for good.")
         boolean deleteVersions;
 
-        /** For a key that forgets users. It is off so that a stolen key destroys nothing that could be put back. See journal/4320. */
-        @Option(names = "--erase", description = "May erase the prefixes that it may write.")
-        boolean erase;
-
         @Mixin
         Output output;
 
@@ -88,9 +84,7 @@ public final class KeyCommand {
                     "read_versions",
                     readVersions,
                     "delete_versions",
-                    deleteVersions,
-                    "erase",
-                    erase));
+                    deleteVersions));
             JsonNode key = connection.ask("POST", "/v1/keys", BodyPublishers.ofString(body));
             output.print(key, () -> printExports(key));
         }
@@ -129,9 +123,8 @@ public final class KeyCommand {
                         words(key.path("invoke")),
                         words(key.path("deploy")),
                         key.path("monitor").asBoolean() ? "yes" : "no",
-                        Stream.of("read", "delete", "erase")
-                                .filter(right -> key.path(right + "_versions").asBoolean()
-                                        || key.path(right).booleanValue())
+                        Stream.of("read", "delete")
+                                .filter(right -> key.path(right + "_versions").asBoolean())
                                 .reduce((first, second) -> first + " " + second)
                                 .orElse("-"));
             }

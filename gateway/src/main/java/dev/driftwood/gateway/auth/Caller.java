@@ -83,10 +83,6 @@ public record Caller(String accessKey, boolean isOwner, Permissions permissions,
         require(permissions.deleteVersions(), "delete versions for good");
     }
 
-    public void requireErase() throws RequestFailure {
-        require(permissions.erase(), "erase");
-    }
-
     public void requireAnythingIn(String bucket) throws RequestFailure {
         require(grants().reaches(bucket), "use the bucket " + bucket);
     }

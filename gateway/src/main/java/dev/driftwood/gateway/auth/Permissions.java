@@ -12,7 +12,6 @@ import java.util.List;
  * @param monitor whether it may see metrics and the state of the cluster
  * @param readVersions whether it may list and read the old versions of what it may read
  * @param deleteVersions whether it may delete for good the versions of what it may write
- * @param erase whether it may erase the prefixes that it may write
  * @param deploy how the names of the functions that it may deploy begin, or {@code *}
  */
 public record Permissions(
@@ -21,15 +20,14 @@ public record Permissions(
         boolean monitor,
         boolean readVersions,
         boolean deleteVersions,
-        boolean erase,
         List<String> deploy) {
     private static final String NAME_OR_STAR = "\\*|[\\w.-]+";
 
-    static final Permissions ALL = new Permissions(Grants.ALL, List.of("*"), true, true, true, true, List.of("*"));
+    static final Permissions ALL = new Permissions(Grants.ALL, List.of("*"), true, true, true, List.of("*"));
     static final Permissions NONE = new Permissions(new Grants(List.of(), List.of()), List.of(), false);
 
     public Permissions(Grants objects, List<String> invoke, boolean monitor) {
-        this(objects, invoke, monitor, false, false, false, List.of());
+        this(objects, invoke, monitor, false, false, List.of());
     }
 
     /** Grants as a client wrote them. */

@@ -46,7 +46,6 @@ public enum ErrorCode {
     NO_SUCH_BUCKET_POLICY(404, "NoSuchBucketPolicy"),
     NO_SUCH_CORS_CONFIGURATION(404, "NoSuchCORSConfiguration"),
     NO_SUCH_ENCRYPTION(404, "ServerSideEncryptionConfigurationNotFoundError"),
-    NO_SUCH_ERASURE(404, "NoSuchErasure"),
     NO_SUCH_SECRET(404, "NoSuchSecret"),
     NO_SUCH_FUNCTION(404, "NoSuchFunction"),
     NO_SUCH_INVOCATION(404, "NoSuchInvocation"),

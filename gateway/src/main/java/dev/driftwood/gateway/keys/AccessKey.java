@@ -15,10 +15,9 @@ record AccessKey(
         boolean monitor,
         boolean readVersions,
         boolean deleteVersions,
-        boolean erase,
         List<String> deploy) {
 
     Permissions permissions() {
-        return new Permissions(new Grants(read, write), invoke, monitor, readVersions, deleteVersions, erase, deploy);
+        return new Permissions(new Grants(read, write), invoke, monitor, readVersions, deleteVersions, deploy);
     }
 }

@@ -74,7 +74,6 @@ public final class AccessKeys {
                 key.getMonitor(),
                 key.getReadVersions(),
                 key.getDeleteVersions(),
-                key.getErase(),
                 key.getDeployList());
     }
 }

@@ -37,8 +37,7 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
 
             boolean monitor,
             boolean readVersions,
-            boolean deleteVersions,
-            boolean erase) {}
+            boolean deleteVersions) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -65,7 +64,6 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
                         .setMonitor(wanted.monitor())
                         .setReadVersions(wanted.readVersions())
                         .setDeleteVersions(wanted.deleteVersions())
-                        .setErase(wanted.erase())
                         .build());
         return Json.response(201, credentials).with("Cache-Control", "no-store");
     }

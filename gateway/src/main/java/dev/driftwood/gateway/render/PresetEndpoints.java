@@ -50,15 +50,6 @@ public record PresetEndpoints(RenditionEndpoints renditions, Functions functions
                 Endpoint.of("list_presets", "GET", "/v1/presets", _ -> list()).oneAtATime());
     }
 
-    /** How the URLs begin at which the presets serve the objects under this prefix. */
-    public List<String> urlsUnder(String prefix) {
-        return store.catalog().latest(Api.deadline()).list(PRESETS).stream()
-                .filter(preset -> prefix.startsWith(preset.value().getPrefix())
-                        || preset.value().getPrefix().startsWith(prefix))
-                .map(preset -> PREFIX + preset.name() + "/")
-                .toList();
-    }
-
     private Response serve(Endpoint.Call call) throws IOException {
         String[] parts = call.variable().split("/", 2);
         Preset preset = named(parts[0]);

@@ -193,38 +193,19 @@ final class MultipartStaging {
 
     /** Removes what is left of the uploads that have ended, which includes those that their shards find too old. */
     void sweep() {
+        // An upload's objects are adjacent, so one answer is enough to remember.
+        var latest = new HashMap<String, Boolean>();
         try {
-            removeEnded();
+            Stream<ObjectVersion> staged =
+                    store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "", "", GroupCalls.TIME_TO_OUTLAST_A_RESTART);
+            deleteAll(staged.filter(object -> {
+                String id = object.name().key().substring(PREFIX.length(), PREFIX.length() + MultipartId.DIGITS);
+                latest.keySet().retainAll(Set.of(id));
+                return latest.computeIfAbsent(id, this::hasEnded);
+            }));
         } catch (StoreException e) {
             log.info("Abandoned uploads are left to a later sweep: {}", e.getMessage());
         }
-    }
-
-    /** Also removes the parts of all that have ended, since those no longer say whose they were. Returns how many it has aborted. */
-    long abortUnder(String prefix) {
-        long aborted = store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "/", "", GroupCalls.TIME_TO_OUTLAST_A_RESTART)
-                .map(MultipartStaging::toUpload)
-                .filter(upload -> upload.target().toString().startsWith(prefix))
-                .map(upload -> store.abortMultipart(MultipartId.parse(upload.id()), Api.deadlineOfASweep()))
-                .filter(end -> !(end instanceof WriteResult.Written))
-                .count();
-        removeEnded();
-        return aborted;
-    }
-
-    private void removeEnded() {
-        // An upload's objects are adjacent, so one answer is enough to remember.
-        var latest = new HashMap<String, Boolean>();
-        Stream<ObjectVersion> staged =
-                store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "", "", GroupCalls.TIME_TO_OUTLAST_A_RESTART);
-        deleteAll(staged.filter(object -> {
-            String id = object.name().key().substring(PREFIX.length(), PREFIX.length() + MultipartId.DIGITS);
-            latest.keySet().retainAll(Set.of(id));
-            return latest.computeIfAbsent(
-                    id,
-                    _ -> store.endOfMultipart(MultipartId.parse(id), Api.deadlineOfASweep())
-                            .isPresent());
-        }));
     }
 
     private void deleteAll(Stream<ObjectVersion> objects) {

@@ -30,7 +30,6 @@ public final class S3Api implements Api {
     private final DeleteOperations deletes;
     private final MultipartUploads multipart;
     private final UploadListings uploadListings;
-    private final MultipartStaging staging;
     private final CorsRules cors;
     private final BucketPolicies policies;
     private final FormUploads forms;
@@ -47,7 +46,7 @@ public final class S3Api implements Api {
             RequestAdmission admission,
             InstantSource clock) {
         this.storage = new S3StoreAdapter(store, admission, mayAnswer);
-        this.staging = new MultipartStaging(store, clock);
+        var staging = new MultipartStaging(store, clock);
         this.admission = admission;
         this.buckets = new BucketOperations(storage);
         this.listings = new ListOperations(storage);
@@ -68,11 +67,6 @@ public final class S3Api implements Api {
     public boolean hasBucket(String name) {
         storage.store().catalog().renewIfQuick(Api.deadline());
         return new BucketSettings(storage.store().catalog()).isKnown(name);
-    }
-
-    /** Returns how many unfinished uploads to names with this prefix it has removed. */
-    public long abortUploadsUnder(String prefix) {
-        return staging.abortUnder(prefix);
     }
 
     public CorsRules cors() {

@@ -860,66 +860,6 @@ paths:
                       properties: {name: {type: string}, modified: {type: string, format: date-time}}
         default: {$ref: "#/components/responses/Error"}
 
-  /v1/erasures:
-    post:
-      operationId: erase
-      summary: Delete for good what is under a prefix, and return once none of it can be read
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [prefix]
-              properties:
-                prefix: {type: string, description: BUCKET/START}
-                as_written: {type: boolean, description: "Accepts a whole bucket, or a prefix that does not end with a slash"}
-                dry_run: {type: boolean, description: Only checks the request}
-      responses:
-        "200":
-          description: The receipt. That of a dry run has only the required fields
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [prefix, purge_urls]
-                properties:
-                  id: {type: string}
-                  prefix: {type: string}
-                  erased: {type: string, format: date-time}
-                  objects: {type: integer}
-                  other_versions: {type: integer, description: "Noncurrent versions, delete markers and kept deletes"}
-                  uploads: {type: integer}
-                  files_gone_by: {type: string, format: date-time}
-                  records_expire_by: {type: string, format: date-time}
-                  workflows_expire_by: {type: string, format: date-time}
-                  origin_has_copies: {type: boolean, description: Whether the bucket has an origin}
-                  purge_urls: {type: array, items: {type: string}, description: How the URLs begin that a CDN may have kept}
-        default: {$ref: "#/components/responses/Error"}
-
-  /v1/erasures/{id}:
-    parameters:
-      - {name: id, in: path, required: true, schema: {type: string}}
-    get:
-      operationId: describe_erasure
-      summary: Ask every node whether a file of it may still have the erased bytes
-      responses:
-        "200":
-          description: How far the nodes have got
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [state, leftovers, away]
-                properties:
-                  state: {enum: [purging, nodes_away, done]}
-                  leftovers: {type: object, additionalProperties: {type: array, items: {type: string}}, description: By node}
-                  away: {type: array, items: {type: string}, description: The nodes that did not answer}
-        default: {$ref: "#/components/responses/Error"}
-
   /v1/secrets/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
@@ -1662,7 +1602,6 @@ components:
         monitor: {type: boolean, description: Whether it may see metrics and the state of the cluster}
         read_versions: {type: boolean, description: Whether it may list and read old versions of what it may read}
         delete_versions: {type: boolean, description: Whether it may delete versions of what it may write for good}
-        erase: {type: boolean, description: Whether it may erase the prefixes that it may write}
 
     Page:
       type: object

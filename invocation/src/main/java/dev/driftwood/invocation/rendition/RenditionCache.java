@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.rendition;
 
 import dev.driftwood.base.FileTree;
-import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.IndexedRendition;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionPiece;
@@ -107,7 +106,6 @@ final class RenditionCache implements AutoCloseable {
                 .setSourceVersion(header.getSourceVersion())
                 .setDiskBytes(Math.ceilDiv(RenditionFile.sizeOf(header), DISK_BLOCK_BYTES) * DISK_BLOCK_BYTES)
                 .setUsedMillis(clock.millis())
-                .setStandsAlone(header.getDependenciesList().stream().allMatch(Dependency::hasFunction))
                 .build();
         Path draft = drafts.resolve(UUID.randomUUID().toString());
         try {
@@ -139,34 +137,6 @@ final class RenditionCache implements AutoCloseable {
         evictWhile(entry -> entry.getUsedMillis() < oldestKeptMillis);
         if (usedBytes() > 0) {
             removeWhereGone(sources);
-        }
-    }
-
-    /** Removes the renditions for which a further object or listing has changed. For the thread that sweeps. */
-    void removeOutdated(Predicate<List<Dependency>> areCurrent) throws IOException {
-        IndexedRendition last = IndexedRendition.getDefaultInstance();
-        while (Files.exists(indexFolder)) {
-            List<IndexedRendition> page = pageAfter(last);
-            if (page.isEmpty()) {
-                return;
-            }
-            for (IndexedRendition entry : page) {
-                if (!entry.getStandsAlone()
-                        && dependenciesOf(entry).filter(areCurrent).isEmpty()) {
-                    remove(entry.getId());
-                }
-            }
-            last = page.getLast();
-        }
-    }
-
-    private Optional<List<Dependency>> dependenciesOf(IndexedRendition entry) {
-        try {
-            return Optional.of(RenditionFile.read(pathOf(entry.getId()), RenditionPieces.HEADER_ONLY)
-                    .getHeader()
-                    .getDependenciesList());
-        } catch (IOException _) {
-            return Optional.empty();
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.rendition;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
@@ -11,13 +9,11 @@ import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.rendition.RenditionException.Reason;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.RenditionPiece;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.StoreException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -43,7 +39,6 @@ public final class Renditions implements AutoCloseable {
     private static final Duration ROOM_INTERVAL = Duration.ofSeconds(1);
 
     private static final Duration DISK_PATIENCE = Duration.ofSeconds(2);
-    private static final int REMEMBERED_CHECKS = 16;
 
     private final InvocationService.Cluster cluster;
     private final Functions functions;
@@ -53,8 +48,6 @@ public final class Renditions implements AutoCloseable {
     private final PeriodicTask evicter;
     private final RenditionPieces pieces;
     private final boolean mayReuse;
-    private final RenditionDependencies dependencies;
-    private volatile long sweptErasure;
 
     /**
      * @param quotaBytes disk space for this node's renditions, if it is not to be a tenth of the disk
@@ -88,8 +81,6 @@ public final class Renditions implements AutoCloseable {
         Duration interval =
                 Collections.min(List.of(SWEEP_INTERVAL, settings.keepUnused().dividedBy(2)));
         this.mayReuse = mayReuse;
-        this.dependencies = dependencies;
-        cluster.store().erasures().await("renditions", () -> sweptErasure);
         pieces = new RenditionPieces(
                 cluster,
                 new RenditionOwner(cache, disk, renderer, dependencies),
@@ -169,27 +160,13 @@ public final class Renditions implements AutoCloseable {
         return pieces;
     }
 
-    /** It asks only this node's own replicas, so it wakes no shard, except once after an erasure. */
+    /** It asks only this node's own replicas, so it wakes no shard. */
     private void sweep() throws IOException {
         pieces.dropExpiredCopies();
         if (cluster.maps().current().isFounded()) {
-            long erasure = cluster.store().erasures().expiredHere();
             cache.sweep((source, version) ->
                     !pieces.holdersOf(source).contains(cluster.transport().self())
                             || cluster.store().looksReplacedHere(ObjectName.parse(source), version));
-            if (erasure != sweptErasure && erasure > 0) {
-                try {
-                    // Many renditions have the same watermark.
-                    LoadingCache<List<Dependency>, Boolean> areCurrent = Caffeine.newBuilder()
-                            .maximumSize(REMEMBERED_CHECKS)
-                            .executor(Runnable::run)
-                            .build(further -> dependencies.areCurrent(further, Grants.ALL));
-                    cache.removeOutdated(areCurrent::get);
-                } catch (StoreException failure) {
-                    throw new IOException("a rendition's further objects cannot be looked up", failure);
-                }
-                sweptErasure = erasure;
-            }
         }
     }
 

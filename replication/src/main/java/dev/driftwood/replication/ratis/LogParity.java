@@ -126,10 +126,6 @@ public final class LogParity {
         }
     }
 
-    static long firstCoveredBy(String fileName) {
-        return Long.parseLong(fileName.replaceAll("\\D", ""));
-    }
-
     private List<ParityFile> of(SegmentFile segment) {
         return Stream.of("", "-b")
                 .map(which -> new ParityFile(

@@ -185,12 +185,6 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
-    /** Whether a segment or its parity may have this entry or an earlier one. */
-    public boolean hasFileUpTo(long index) throws IOException {
-        return segmentsInOrder().stream().anyMatch(segment -> segment.first() <= index)
-                || FileTree.namesIn(parity()).stream().anyMatch(name -> LogParity.firstCoveredBy(name) <= index);
-    }
-
     public Optional<Path> openSegment() throws IOException {
         return segments().stream()
                 .filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))

@@ -10,10 +10,8 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.ApplierScheduler;
-import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
 import dev.driftwood.replication.ratis.patches.LogSyncListenerPatch;
-import dev.driftwood.replication.ratis.patches.SegmentEndPatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.SelfElectionPatch;
 import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
@@ -386,12 +384,6 @@ public final class RaftReplica implements AutoCloseable {
         return countsSilent ? firstNeededByMembers : Long.MAX_VALUE;
     }
 
-    /** An entry that every peer which answers has. It allows for no step back, which in an idle group would be a quarter of an hour's entries. */
-    public long lastHeldByPeers() {
-        long needed = firstNeededByPeers(false);
-        return needed == Long.MAX_VALUE ? needed : needed + FollowerProgressPatch.STEPS_BACK;
-    }
-
     /** Notes that the state is synced up to there. */
     public void noteFlushed(Applied flushed) {
         applier.flushedUpTo(flushed);
@@ -404,13 +396,6 @@ public final class RaftReplica implements AutoCloseable {
         } catch (IllegalStateException _) {
             // The replica has just closed, and its log is about to go anyway.
         }
-    }
-
-    /** Lets the entries up to that one be {@linkplain #dropLogUpTo dropped} once another has been added. Returns whether any is left. */
-    public boolean endSegmentOf(long index) {
-        SegmentEndPatch.endSegmentOf(division, index);
-        long first = division.getRaftLog().getStartIndex();
-        return first >= 0 && first <= index;
     }
 
     /**

@@ -6,7 +6,6 @@ import dev.driftwood.base.FileTree;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
-import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.CommittedMembers;
@@ -14,7 +13,6 @@ import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Applied;
@@ -28,19 +26,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the replicas that this node has set aside: damaged ones, and those of retired members. Only a revival reads
- * them, but an operator may want to, so each is kept for a day, unless the disk is short of room or it may have what has been erased.
+ * them, but an operator may want to, so each is kept for a day unless the disk is short of room.
  *
  * <p>Why this never deletes the last copy of saved data: a copy goes only after its group, and every shard that was split
  * off it, has answered a linearizable read, and its voters each hold a replica up to that
@@ -54,11 +50,7 @@ import org.slf4j.LoggerFactory;
  * @param clock only decides when the day is over
  */
 public record DiscardedCopyCollector(
-        ReplicaHost host,
-        ReplicaMaintenance.Inquiry inquiry,
-        BooleanSupplier hasErased,
-        InstantSource clock,
-        MonotonicClock timer)
+        ReplicaHost host, ReplicaMaintenance.Inquiry inquiry, InstantSource clock, MonotonicClock timer)
         implements PeriodicTask.Round {
     public static final Duration INTERVAL = Duration.ofSeconds(5);
 
@@ -98,21 +90,6 @@ public record DiscardedCopyCollector(
         }
     }
 
-    /** The folders of replicas and of their copies that may still have something of that erasure. */
-    public static List<Path> leftoversOf(long erasure, Identity identity) throws IOException {
-        var left = new ArrayList<Path>();
-        for (ReplicaFolder folder : ReplicaFolder.allIn(identity.stateDir())) {
-            if (folder.group() instanceof ShardId) {
-                left.addAll(folder.leftoversOf(erasure));
-            }
-        }
-        Path mending = identity.stateDir().resolve(DamagedReplicaRepair.SCRATCH);
-        FileTree.namesIn(mending).forEach(name -> left.add(mending.resolve(name)));
-        // Last, since the others may have moved there meanwhile.
-        left.addAll(identity.retiredFolders());
-        return left;
-    }
-
     private static void release(ReplicaFolder kept, ReplicaFolder folder) throws IOException {
         File[] files = Objects.requireNonNullElse(kept.state().toFile().listFiles(), new File[0]);
         if (new CopyVerifier().areSound(Stream.of(files).map(File::toPath).toList(), false)) {
@@ -138,8 +115,7 @@ public record DiscardedCopyCollector(
 
     private void collect(Path copy, List<ReplicaFolder> replicas) throws IOException {
         boolean isDue = isShortOfRoom()
-                || Files.getLastModifiedTime(copy).toInstant().plus(KEPT_FOR).isBefore(clock.instant())
-                || hasErased.getAsBoolean();
+                || Files.getLastModifiedTime(copy).toInstant().plus(KEPT_FOR).isBefore(clock.instant());
         if (isDue && replicas.stream().allMatch(replica -> isWhole(replica.group(), false))) {
             log.info("Deleting {}, since other replicas hold all of its data", copy);
             // The note of its cluster goes last, so that a deletion which is cut short can be finished.

@@ -74,7 +74,6 @@ public final class LocalReplica implements Replica {
     private final ReadBarrier barrier;
     private final LeaderTransferPrecheck rehearsal;
     private final LogCompaction compaction;
-    private final ReplicaPurge purge;
     private final LogParity logParity;
     private final SnapshotReceiver snapshots;
     private final StateVerifier verifier;
@@ -131,7 +130,6 @@ public final class LocalReplica implements Replica {
         barrier = new ReadBarrier(host, folder.group(), raft, terms);
         rehearsal = new LeaderTransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, logParity, host.reserve());
-        purge = new ReplicaPurge(folder, state, raft, compaction, MonotonicClock.SYSTEM);
         snapshots = new SnapshotReceiver(host, folder, MonotonicClock.SYSTEM);
         commits = Timer.builder("driftwood.consensus.commit")
                 .description("From appending an entry at its leader to having applied it")
@@ -180,15 +178,6 @@ public final class LocalReplica implements Replica {
     @Override
     public long wastedTableBytes() throws NotApplied {
         return state.files().wastedBytes();
-    }
-
-    @Override
-    public void purge(long erasure) {
-        purge.askFor(erasure, applied().getIndex());
-    }
-
-    void advancePurge() throws NotApplied {
-        purge.advance();
     }
 
     /** Has its machine answer a query from the state as it is. */

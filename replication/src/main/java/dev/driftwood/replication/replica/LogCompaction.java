@@ -82,7 +82,7 @@ final class LogCompaction {
             if (reserve.isNear()) {
                 reclaim();
             }
-            if ((reserve.isNear() || !hasSlowDisk || deletedRows.isPurging()) && !state.bearsDamage()) {
+            if ((reserve.isNear() || !hasSlowDisk) && !state.bearsDamage()) {
                 deletedRows.startIfDue(reserve.isNear());
             }
             appliedAtLastRound = state.applied().getIndex();
@@ -101,18 +101,6 @@ final class LogCompaction {
             expendable = unneeded;
             flushAndTrim();
         }
-    }
-
-    SpaceReclaimer deletedRows() {
-        return deletedRows;
-    }
-
-    /** Keeps only what a peer that answers still needs. One that is away will be sent the state. */
-    void dropTail() throws NotApplied {
-        if (state.applied().getIndex() > flushes.getLast().index) {
-            flushAndTrim();
-        }
-        raft.dropLogUpTo(Math.min(flushes.getLast().index, raft.lastHeldByPeers() - 1));
     }
 
     private void flushAndTrim() throws NotApplied {

@@ -16,13 +16,11 @@ import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * All that this member keeps for one group. It outlives the replica, so a member that has been in a group never mistakes
@@ -31,7 +29,6 @@ import java.util.stream.Stream;
  * <pre>
  * groups/7/UUID/...    the log, term and vote: see LogFolder
  * groups/7/state/      the database
- * groups/7/state/purged  the last erasure of which nothing is left in the log and the database: see ReplicaPurge
  * groups/7/incoming/   a leader's state, or a splitting parent's, while it arrives
  * groups/7/received/   the files of a leader's state by their hashes, which outlast a restart: see ReceivedFiles
  * groups/7/outgoing/   checkpoints that are being sent
@@ -126,40 +123,6 @@ record ReplicaFolder(GroupId group, Path path) {
 
     boolean hasState() {
         return !Files.notExists(state());
-    }
-
-    /** It is 0 if there is no sound note. */
-    long purgedErasure() {
-        try {
-            return purgedFile()
-                    .read()
-                    .map(bytes -> ByteBuffer.wrap(bytes).getLong())
-                    .orElse(0L);
-        } catch (IOException _) {
-            return 0;
-        }
-    }
-
-    void notePurged(long erasure) throws IOException {
-        log().syncNames();
-        purgedFile().replace(ByteBuffer.allocate(Long.BYTES).putLong(erasure).array());
-    }
-
-    /** Its folders that may still have something of that erasure. */
-    List<Path> leftoversOf(long erasure) throws IOException {
-        var left = new ArrayList<>(damagedCopies());
-        left.addAll(copiesNamed(KEPT));
-        Stream.of(incoming(), received(), log().checkpoints(), keeping(), arrived(), mended())
-                .filter(passing -> !FileTree.namesIn(passing).isEmpty())
-                .forEach(left::add);
-        if (hasState() && purgedErasure() < erasure) {
-            left.add(path);
-        }
-        return left;
-    }
-
-    private ChecksummedFile purgedFile() {
-        return new ChecksummedFile(state().resolve("purged"), FORMAT);
     }
 
     boolean isRemoved() {

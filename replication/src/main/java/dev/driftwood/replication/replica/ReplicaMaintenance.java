@@ -215,7 +215,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
             if (!stopping && replica.raft().isRunning() && !replica.state().isDamaged()) {
                 guard(() -> replica.compaction().runIfDue(host.liveness().hasSlowDisk(host.self())));
                 guard(replica::extendParity);
-                guard(replica::advancePurge);
             }
         }
     }

@@ -1,14 +1,9 @@
 package dev.driftwood.replication.state;
 
-import static java.util.stream.Collectors.toSet;
-
-import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.NotApplied;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
@@ -119,28 +114,6 @@ public final class DatabaseFiles {
                         Long.parseLong(name.substring(1, name.indexOf('.'))), folder.resolve(name.substring(1))))
                 .sorted(Comparator.comparingLong(DataFile::number))
                 .toList();
-    }
-
-    /** Counts the writes so far. */
-    long lastWrite() throws NotApplied {
-        return handle.call(db -> db.getLatestSequenceNumber());
-    }
-
-    /** No compaction drops a row that such a reader could see. */
-    boolean hasReaderFromBefore(long write) throws NotApplied {
-        long oldest = property("oldest-snapshot-sequence");
-        return oldest != 0 && oldest < write;
-    }
-
-    /** Whether a file with this number or a lower one has been replaced, and it or its parity is still on the disk. */
-    boolean hasReplacedFileUpTo(long number) throws NotApplied {
-        List<String> names = new ArrayList<>(FileTree.namesIn(folder));
-        names.addAll(FileTree.namesIn(new StateParity(folder).folder()));
-        Set<Long> live = list().stream().map(DataFile::number).collect(toSet());
-        return names.stream()
-                .filter(name -> name.contains(".sst") || name.contains(BLOB_SUFFIX))
-                .map(name -> Long.parseLong(name.replaceAll("\\D", "")))
-                .anyMatch(found -> found <= number && !live.contains(found));
     }
 
     /** Saves what a condemned database has applied, if it still can, since applying that again may meet the damage. */

@@ -3,10 +3,8 @@ package dev.driftwood.replication.state;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.state.DatabaseFiles.DataFile;
 import dev.driftwood.replication.state.DatabaseFiles.Usage;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -76,12 +74,6 @@ public final class SpaceReclaimer {
     /** What is left of a rewrite of the blob files, which goes at most once through them all. */
     private long blobBytesToRewrite;
 
-    /** While it purges: the last write whose deleted rows must go. */
-    private volatile OptionalLong purgedWrite = OptionalLong.empty();
-
-    /** Once that purge has rewritten the tables: the last file that may have such a row. */
-    private OptionalLong lastImpureFile = OptionalLong.empty();
-
     /** @param hasRoomFor whether the disk can take so many more bytes */
     public SpaceReclaimer(DatabaseFiles files, LongPredicate hasRoomFor, MonotonicClock clock) {
         this.clock = clock;
@@ -91,22 +83,11 @@ public final class SpaceReclaimer {
         this.hasRoomFor = hasRoomFor;
     }
 
-    /** Begins to remove from the files all rows that have been deleted so far, however few they are. No purge may be under way. */
-    public void beginPurge() throws NotApplied {
-        purgedWrite = OptionalLong.of(files.lastWrite());
-    }
-
-    public boolean isPurging() {
-        return purgedWrite.isPresent();
-    }
-
     /** It never blocks. */
     public void startIfDue(boolean isShortOfRoom) {
         if (pass.isDone()) {
             boolean isUrgent = isShortOfRoom && nextUrgentPass.hasPassed();
-            if (isUrgent
-                    || (!files.pacer().isResting()
-                            && (isPurging() || blobBytesToRewrite > 0 || nextPass.hasPassed()))) {
+            if (isUrgent || (!files.pacer().isResting() && (blobBytesToRewrite > 0 || nextPass.hasPassed()))) {
                 pass = CompletableFuture.runAsync(() -> reclaim(isUrgent), REWRITER);
             }
         }
@@ -117,9 +98,7 @@ public final class SpaceReclaimer {
             return;
         }
         try {
-            if (!isUrgent && isPurging()) {
-                purgeSome();
-            } else if (!isUrgent && blobBytesToRewrite > 0) {
+            if (!isUrgent && blobBytesToRewrite > 0) {
                 var _ = rewriteSomeBlobs();
                 lastWaste = files.usage().wastedBytes();
             } else {
@@ -130,27 +109,6 @@ public final class SpaceReclaimer {
             blobBytesToRewrite = 0;
         }
         nextPass = Deadline.after(clock, INTERVAL);
-    }
-
-    private void purgeSome() throws NotApplied {
-        Usage usage = files.usage();
-        if (lastImpureFile.isEmpty()) {
-            if (!files.hasReaderFromBefore(purgedWrite.orElseThrow()) && hasRoomFor.test(roomForTables(usage))) {
-                files.compactTables();
-                files.pacer().noteWritten(usage.tableBytes());
-                lastImpureFile =
-                        files.list().stream().mapToLong(DataFile::number).max();
-            }
-            return;
-        }
-        long last = lastImpureFile.getAsLong();
-        if (usage.garbageBytes() > 0
-                && files.list().stream().anyMatch(file -> file.isBlobFile() && file.number() <= last)) {
-            var _ = rewriteOldestBlobs(usage);
-        } else if (!files.hasReplacedFileUpTo(last)) {
-            lastImpureFile = OptionalLong.empty();
-            purgedWrite = OptionalLong.empty();
-        }
     }
 
     private void judge(boolean isUrgent) throws NotApplied {
@@ -189,25 +147,21 @@ public final class SpaceReclaimer {
     /** Takes one step from the oldest file on, unless hardly any garbage is left. Returns whether it did. */
     private boolean rewriteSomeBlobs() throws NotApplied {
         Usage usage = files.usage();
-        long rewritten = Tolerance.SHORT_OF_ROOM.isExceededByGarbage(usage) ? rewriteOldestBlobs(usage) : 0;
-        blobBytesToRewrite = rewritten == 0 ? 0 : blobBytesToRewrite - rewritten;
-        return rewritten > 0;
-    }
-
-    /** Returns the size of the files that it had room to rewrite. */
-    private long rewriteOldestBlobs(Usage usage) throws NotApplied {
-        long step = Math.max(LEAST_STEP_BYTES, STEP_IN_TABLES * usage.tableBytes());
+        long step = Tolerance.SHORT_OF_ROOM.isExceededByGarbage(usage)
+                ? Math.max(LEAST_STEP_BYTES, STEP_IN_TABLES * usage.tableBytes())
+                : 0;
         long liveBytes = usage.blobBytes() - usage.garbageBytes();
         // Half of the room stays for the writes that go on meanwhile.
         while (step > 0 && !hasRoomFor.test(2 * Math.min(step, liveBytes) + roomForTables(usage))) {
             step /= 2;
         }
         long rewritten = files.rewriteOldestBlobs(step);
+        blobBytesToRewrite = rewritten == 0 ? 0 : blobBytesToRewrite - rewritten;
         if (rewritten > 0) {
             long freed = Math.clamp(usage.garbageBytes() - files.usage().garbageBytes(), 0, rewritten);
             files.pacer().noteWritten(usage.tableBytes() + rewritten - freed);
         }
-        return rewritten;
+        return rewritten > 0;
     }
 
     private static long roomForTables(Usage usage) {

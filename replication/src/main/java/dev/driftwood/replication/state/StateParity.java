@@ -214,7 +214,7 @@ public record StateParity(Path state) {
         return new ParityFile(state.resolve(name), folder().resolve(PREFIX + name + SUFFIX));
     }
 
-    Path folder() {
+    private Path folder() {
         return state.resolve("parity");
     }
 }

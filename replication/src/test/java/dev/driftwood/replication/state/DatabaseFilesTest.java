@@ -1,9 +1,7 @@
 package dev.driftwood.replication.state;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.LossyDisk;
@@ -18,10 +16,7 @@ import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.state.DatabaseFiles.DataFile;
 import dev.driftwood.replication.wire.Command;
-import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -108,51 +103,6 @@ class DatabaseFilesTest {
 
         assertThat(before - state.files().bytesOnDisk()).isGreaterThan(TOTAL_BYTES / oneIn * 95L / 100);
         assertHasOnly(state, row -> row % oneIn != 0);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {OUTPUT_BYTES, RECORD_BYTES})
-    void aPurgeTakesOneDeletedRowFromEveryFileButNotWhileAnOlderReaderSeesIt(int bytes) throws Exception {
-        fill(bytes);
-        var _ = state.parity().catchUp();
-        int last = rows() - 1;
-        try (var _ = state.export()) {
-            delete(row -> row == last);
-            reclaimer.beginPurge();
-            purgeSome();
-            assertThat(reclaimer.isPurging()).isTrue();
-            assertThat(isInAFile(last)).isTrue();
-        }
-
-        await().pollInterval(Duration.ZERO)
-                .pollInSameThread()
-                .atMost(Duration.ofMinutes(2))
-                .until(() -> !purgeSome());
-
-        assertThat(isInAFile(last)).isFalse();
-        assertHasOnly(state, row -> row != last);
-    }
-
-    private boolean purgeSome() throws NotApplied {
-        reclaimLater();
-        var _ = state.parity().catchUp();
-        return reclaimer.isPurging();
-    }
-
-    private boolean isInAFile(int row) throws IOException {
-        String bytes = value(row).substring(100, 132).toString(ISO_8859_1);
-        try (var files = Files.walk(folder)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                try {
-                    if (Files.readString(file, ISO_8859_1).contains(bytes)) {
-                        return true;
-                    }
-                } catch (NoSuchFileException _) {
-                    return isInAFile(row);
-                }
-            }
-        }
-        return false;
     }
 
     @Test

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,11 +140,6 @@ public final class FileCache {
         kept.values().stream()
                 .filter(each -> needsRoom || each.readings().count.idle(now).compareTo(MEMORY) > 0)
                 .forEach(this::drop);
-    }
-
-    /** @param isGone may wait */
-    public void dropWhere(Predicate<StoredFile> isGone) {
-        kept.values().stream().filter(each -> isGone.test(each.file())).forEach(this::drop);
     }
 
     private Readings readingsOf(StoredFile file, long now) {

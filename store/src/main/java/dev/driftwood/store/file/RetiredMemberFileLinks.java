@@ -48,21 +48,6 @@ public final class RetiredMemberFileLinks {
         }
     }
 
-    /** It answers true if it cannot tell. */
-    public static boolean areOnExtraDisks(DiskFolders folders) {
-        try {
-            for (Path extra : extraFoldersInUse(folders)) {
-                if (!FileTree.namesIn(folders.rootIn(extra).resolve(ON_AN_EXTRA_DISK))
-                        .isEmpty()) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException _) {
-            return true;
-        }
-    }
-
     private static List<Path> extraFoldersInUse(DiskFolders folders) throws IOException {
         return folders.hasHadExtraDisks() ? folders.extra() : List.of();
     }

@@ -290,23 +290,6 @@ public final class ShardClient {
         groups.noteHeadway(bytesToCheck);
     }
 
-    /** See {@link Replica#purge}. */
-    public void purgeHere(ShardId shard, long erasure) {
-        groups.replica(shard).ifPresent(replica -> replica.purge(erasure));
-    }
-
-    /** The last erasure that has expired in every replica which this node should have, or {@link Long#MAX_VALUE} if it should have none. */
-    public long erasureExpiredOn(NodeId self) {
-        ClusterMap map = maps.current();
-        return map.groupsOn(self).stream()
-                .filter(group -> group.id() instanceof ShardId)
-                .mapToLong(group -> readHere(
-                                (ShardId) group.id(), (view, _) -> view.state().getErasureExpired())
-                        .orElse(0L))
-                .min()
-                .orElse(map.isFounded() ? Long.MAX_VALUE : 0);
-    }
-
     public boolean hasLostRowsHere(ShardId shard) {
         return groups.replica(shard).map(Replica::hasLostRows).orElse(false);
     }

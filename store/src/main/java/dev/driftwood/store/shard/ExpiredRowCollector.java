@@ -124,26 +124,6 @@ final class ExpiredRowCollector {
                 what.setNameBytes(name).setSince(state.getClock()).build().toByteString());
     }
 
-    /** One erasure waits at a time, so that however many there are, the files are rewritten at most once in each such wait. */
-    static void noteErasure(Table table, ShardState.Builder state, long erasure) {
-        if (erasure > state.getErasureNoted()) {
-            if (state.getErasureNoted() == state.getErasureExpired()) {
-                enqueue(table, state, ByteString.EMPTY, Expiry.newBuilder().setErasure(erasure));
-            }
-            state.setErasureNoted(erasure);
-        }
-    }
-
-    /** A file stays while its ticket lives, so the tickets from before the erasure are retired early. */
-    private boolean expireErasure(Expiry expiry) {
-        state.setErasureExpired(expiry.getErasure());
-        state.setTicketsRetiredBefore(Math.max(state.getTicketsRetiredBefore(), expiry.getSince() + 1));
-        if (state.getErasureNoted() > expiry.getErasure()) {
-            enqueue(table, state, ByteString.EMPTY, Expiry.newBuilder().setErasure(state.getErasureNoted()));
-        }
-        return true;
-    }
-
     private void forgetRetiredTickets() {
         ByteString from = state.getForgottenThrough().isEmpty() ? RowKeys.ticket(0, 0) : state.getForgottenThrough();
         for (var row : table.scan(from, RowKeys.ticket(state.getTicketsRetiredBefore(), 0))) {
@@ -196,7 +176,6 @@ final class ExpiredRowCollector {
             case VERSION -> drop(RowKeys.replaced(name, expiry.getVersion()));
             case CHAIN -> expireChain(name, expiry.getChain());
             case TOMBSTONE -> dropTombstone(name, expiry.getTombstone());
-            case ERASURE -> expireErasure(expiry);
             case WHAT_NOT_SET -> throw new IllegalStateException("an expiry from a newer version");
         };
     }

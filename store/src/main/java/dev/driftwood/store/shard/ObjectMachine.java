@@ -115,11 +115,6 @@ public final class ObjectMachine implements ReplicatedMachine, ObjectWritingMach
                 OriginDeletes.forget(table, command.getForgetDeletes());
                 yield Applied.newBuilder();
             }
-            case ERASE -> Applied.newBuilder().setErased(new PrefixErasure(shard, command.getErase()).step());
-            case NOTE_ERASURE -> {
-                ExpiredRowCollector.noteErasure(table, state, command.getNoteErasure());
-                yield Applied.newBuilder().setLastHash(context.range().last());
-            }
             case RESERVE -> reserve(command.getReserve(), shard.rows());
             case UNRESERVE -> unreserve(command.getUnreserve(), shard.rows());
             case TICK ->

@@ -54,7 +54,6 @@ final class ShardClockTicker implements PeriodicTask.Round {
     public void run() throws NotApplied, OutcomeUnknown {
         Optional<ShardState> state = shards.readHere(shard, (view, _) -> view.state());
         if (state.isPresent()) {
-            shards.purgeHere(shard, state.get().getErasureExpired());
             reportRoom(state.get());
             tickIfDue(state.get());
         }

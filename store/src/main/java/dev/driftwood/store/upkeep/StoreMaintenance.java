@@ -12,7 +12,6 @@ import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.file.LostFileListener;
-import dev.driftwood.store.file.RetiredMemberFileLinks;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.ShardClient;
@@ -53,7 +52,6 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     private final RepairWorkers workers;
     private final DrainSafetyCheck drain;
     private final HomeLiveness homes;
-    private final UnreferencedFileCollector garbage;
     private final Counter damaged;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<PeriodicTask> nodeChores;
@@ -106,7 +104,6 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         this.workers = new RepairWorkers(node.settings().memoryBytes());
         this.drain = new DrainSafetyCheck(node, offers);
         this.homes = new HomeLiveness(node.shards(), MonotonicClock.SYSTEM);
-        this.garbage = new UnreferencedFileCollector(node, offers, meters);
         this.damaged = StoreCounter.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -128,7 +125,10 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
                         "table-scrub",
                         scrubLookInterval(node.settings()),
                         node.unlessStarved(new Scrubber(node, InstantSource.system(), meters).ofTables())),
-                new PeriodicTask("store-sweep", node.tickPeriod(), node.unlessStarved(garbage)));
+                new PeriodicTask(
+                        "store-sweep",
+                        node.tickPeriod(),
+                        node.unlessStarved(new UnreferencedFileCollector(node, offers, meters))));
         offers.serve();
     }
 
@@ -143,11 +143,6 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         }
         Crew crew = crews.get(shard);
         return crew != null && crew.restock().isFitUnder(replica.context().roster());
-    }
-
-    /** The last erasure of which this node has no object file left. */
-    public long sweptErasure() {
-        return RetiredMemberFileLinks.areOnExtraDisks(node.settings().folders()) ? 0 : garbage.sweptErasure();
     }
 
     /** It never blocks. */

@@ -48,8 +48,6 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
     /** For each range that this pass has found files of but no replica: the hashes whose files may go, if any. */
     private final Map<HashRange, Optional<Departure>> absent = new HashMap<>();
 
-    private volatile long sweptErasure;
-
     private long unnamedBytes;
     private long waitingNanos;
     private long restedNanos;
@@ -82,7 +80,6 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
         restedNanos = 0;
         unnamedBytes = 0;
         absent.clear();
-        long erasure = node.shards().erasureExpiredOn(node.self());
         keptDeletes.beforePass();
         node.shelf()
                 .dropStalledChunks(ShardClockTicker.periodFor(node.settings()).multipliedBy(2));
@@ -96,16 +93,10 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
             }
         });
         node.custody().doubtOnly(absent.keySet());
-        sweptErasure = absent.isEmpty() && node.shelf().disks().outOfService() == 0 ? erasure : 0;
         long measured = System.nanoTime();
         keptDeletes.afterPass(unnamedBytes, node.shelf().disks().takeRefusedBytes());
         waitingNanos += System.nanoTime() - measured;
         rest(start);
-    }
-
-    /** The last erasure of which the last pass has left no file, for certain. */
-    long sweptErasure() {
-        return sweptErasure;
     }
 
     /** It rests as it goes, since a burst of short-lived objects would have the JVM enlarge its heap for good. */

@@ -39,7 +39,7 @@ public record FollowerProgressPatch(
     private static final Duration JUST_NOW = HEARTBEAT_INTERVAL.dividedBy(4);
 
     /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
-    public static final int STEPS_BACK = 16;
+    private static final int STEPS_BACK = 16;
 
     /** Longer than a page of a snapshot may take. */
     private static final Duration LOG_KEPT_IN_SILENCE = Duration.ofSeconds(30);

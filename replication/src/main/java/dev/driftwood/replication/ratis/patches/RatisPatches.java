@@ -21,7 +21,6 @@ public final class RatisPatches {
             RatisInternals.class,
             RefusedVotePatch.class,
             RepeatedAppendPatch.class,
-            SegmentEndPatch.class,
             SelfElectionPatch.class,
             StaleConfigurationPatch.class,
             StuckClosePatch.class,
