@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.driftwood</groupId>
   <artifactId>driftwood</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Driftwood</name>
   <description>A serverless runtime that ships a function's continuation to its data.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.driftwood</groupId>
     <artifactId>driftwood</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>driftwood-store</artifactId>
 
