@@ -105,6 +105,10 @@ public final class FetchSender implements OutsideClient {
         }
         headers.forEach(
                 header -> request.addHeader(header.getKey(), header.getValue().toString()));
+        // HTTP demands that this method's body has a type.
+        if (asked.getMethod().equals("OPTIONS") && !request.containsHeader("Content-Type")) {
+            request.setHeader("Content-Type", "application/octet-stream");
+        }
         if (!asked.getBody().isEmpty()) {
             request.setEntity(new ByteArrayEntity(asked.getBody().toByteArray(), null));
         }

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.outside;
 
 import dev.driftwood.invocation.outside.HttpUrl;
+import dev.driftwood.invocation.outside.OutsideClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
@@ -8,7 +9,6 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -22,6 +22,7 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.MessageConstraintException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
@@ -91,34 +92,49 @@ public final class OutboundHttp implements AutoCloseable {
     public ClassicHttpResponse open(HttpUriRequestBase request, Duration longestSilence) throws IOException {
         Timeout limit = Timeout.ofMilliseconds(Math.max(1, longestSilence.toMillis()));
         request.setConfig(RequestConfig.copy(PLAIN).setResponseTimeout(limit).build());
+        CloseableHttpClient client = client();
         var headless = new CompletableFuture<>().orTimeout(longestSilence.toNanos(), TimeUnit.NANOSECONDS);
         var _ = headless.exceptionally(_ -> request.cancel());
         try {
-            return client().executeOpen(null, request, null);
-        } catch (CancellationException e) {
-            throw new InterruptedIOException(e.getMessage());
+            return client.executeOpen(null, request, null);
+        } catch (RuntimeException e) {
+            throw request.isCancelled()
+                    ? new InterruptedIOException("it did not answer in time")
+                    : new Unanswered(whyBroken(e), false);
         } finally {
             headless.complete(null);
         }
     }
 
-    /** The patience covers all of it, from the wait for a connection to the reader's end. */
+    /** The patience runs from the wait for a connection to the reader's end. Only the look-up of a name can outlast it. */
     <T> T exchange(HttpUriRequestBase request, Duration patience, Reader<T> reader) throws Unanswered {
+        if (!patience.isPositive()) {
+            throw new Unanswered("No time was left to send it.", true);
+        }
+        CloseableHttpClient client = client();
         CompletableFuture<?> ended = abortAfter(patience, request);
         try {
-            return reader.read(client().executeOpen(null, request, null));
+            return reader.read(client.executeOpen(null, request, null));
+        } catch (OutsideClient.Stopped stopped) {
+            throw stopped;
         } catch (ForbiddenAddress _) {
             throw new Unanswered("Its address is one that " + hosts.setting() + " cannot or does not allow.", false);
-        } catch (IOException | CancellationException e) {
+        } catch (IOException | RuntimeException e) {
             throw ended.isCompletedExceptionally()
-                    ? new Unanswered("It did not answer within " + Math.max(0, patience.toMillis()) + " ms.", true)
-                    : new Unanswered(
-                            "It could not be reached, or broke off ("
-                                    + e.getClass().getSimpleName() + ").",
-                            false);
+                    ? new Unanswered("It did not answer within " + patience.toMillis() + " ms.", true)
+                    : new Unanswered(whyBroken(e), false);
         } finally {
             ended.complete(null);
         }
+    }
+
+    /** The library throws unchecked exceptions too, as for a malformed status line, or a request that is cancelled as it connects. */
+    private static String whyBroken(Exception failure) {
+        String why = failure instanceof MessageConstraintException
+                ? "a reply needs a status, and at most " + MAX_REPLY_HEADERS + " headers of " + MAX_LINE_BYTES
+                        + " bytes"
+                : failure.getClass().getSimpleName();
+        return "It could not be reached, or broke off (" + why + ").";
     }
 
     /** Completing the result aborts the request at once. That does nothing to one whose reply has been read. */

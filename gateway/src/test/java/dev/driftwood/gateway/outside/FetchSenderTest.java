@@ -2,8 +2,11 @@ package dev.driftwood.gateway.outside;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.invocation.outside.OutsideClient;
 import dev.driftwood.invocation.wire.OutsideRequest;
 import dev.driftwood.net.transport.Address;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +127,12 @@ class FetchSenderTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"hunter2||", "200 OK|Content-Length: 9||short", "200 OK|Transfer-Encoding: chunked||hunter2|"})
+            strings = {
+                "000 hunter2||",
+                "hunter2||",
+                "200 OK|Content-Length: 9||short",
+                "200 OK|Transfer-Encoding: chunked||hunter2|"
+            })
     void aBrokenReplyIsAFailureThatQuotesNoneOfIt(String reply) throws IOException {
         assertThat(fetch(reply, true)).isInstanceOfSatisfying(EffectAnswer.Declined.class, no -> {
             assertThat(no.code()).isEqualTo("fetch_failed");
@@ -136,6 +145,10 @@ class FetchSenderTest {
         assertThat(fetch("200 OK||" + "x".repeat(5 << 20), false))
                 .hasFieldOrPropertyWithValue("code", "fetch_too_large");
         assertThat(fetch("200 OK|" + "A: b|".repeat(1000), false)).hasFieldOrPropertyWithValue("code", "fetch_failed");
+        assertThat(fetch("200 OK|A: " + "b".repeat(9000) + "||", false))
+                .isInstanceOfSatisfying(
+                        EffectAnswer.Declined.class,
+                        no -> assertThat(no.message()).contains("8192 bytes"));
     }
 
     @ParameterizedTest
@@ -143,6 +156,46 @@ class FetchSenderTest {
     void aReplyThatStallsTimesOut(String begun) throws IOException {
         assertThat(fetch(begun, false, Duration.ofMillis(300), _ -> false))
                 .hasFieldOrPropertyWithValue("code", "fetch_timeout");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -2000})
+    void aFetchWithNoTimeLeftTimesOutAndSendsNothing(long millis) throws IOException {
+        try (var server = ServerSocketChannel.open().bind(at("127.0.0.1", 0));
+                var http = new OutboundHttp(HOSTS, _ -> false)) {
+            var request = OutsideRequest.newBuilder()
+                    .setMethod("POST")
+                    .setUrl("http://127.0.0.1:" + server.socket().getLocalPort() + "/")
+                    .build();
+            server.configureBlocking(false);
+
+            for (int i = 0; i < 50; i++) {
+                assertThat(send(http, request, Duration.ofMillis(millis)))
+                        .hasFieldOrPropertyWithValue("code", "fetch_timeout");
+            }
+            assertThat(server.accept()).isNull();
+        }
+    }
+
+    @Test
+    void whatStopsTheAttemptIsNotTakenForTheServicesFault() throws IOException {
+        var stopped = new OutsideClient.Stopped(new IOException("no memory"));
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+                var http = new OutboundHttp(HOSTS, _ -> false)) {
+            var _ = threads.submit(() -> answer(server, "HTTP/1.1 200 OK\r\n\r\n", true));
+            var request = OutsideRequest.newBuilder()
+                    .setMethod("OPTIONS")
+                    .setBody(ByteString.copyFromUtf8("a body without a type"))
+                    .setUrl("http://127.0.0.1:" + server.getLocalPort() + "/")
+                    .build();
+            var sender = new FetchSender(http, _ -> Optional.empty());
+
+            assertThatThrownBy(() -> sender.send(request, List.of(), Optional.empty(), AMPLE, _ -> {
+                        throw stopped;
+                    }))
+                    .isSameAs(stopped);
+        }
     }
 
     private static InetSocketAddress at(String address, int port) {

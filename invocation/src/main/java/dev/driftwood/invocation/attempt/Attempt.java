@@ -229,7 +229,7 @@ public final class Attempt implements CommittingAttempt {
     }
 
     /** Whether an earlier attempt at its invocation was lost. */
-    boolean isRetry() {
+    public boolean isRetry() {
         return isRetry;
     }
 

@@ -16,6 +16,7 @@ import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.tracing.PhaseTimes.Phase;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.OriginFailure;
@@ -122,7 +123,7 @@ public record EffectHandler(
                 attempt.restart(committer.wholeRequestOf(attempt));
                 decision = runOnce(attempt, afresh.get());
             }
-            return decision instanceof CommitOutcome.Ended(var toAnnounce) ? toAnnounce : Optional.empty();
+            return entryOf(decision);
         } catch (SupersededException | HomeUnreachable | StoreException e) {
             log.info("An attempt stopped: {}", e.getMessage());
             if (e instanceof HomeUnreachable
@@ -132,6 +133,28 @@ public record EffectHandler(
             }
             return Optional.empty();
         }
+    }
+
+    /**
+     * Fails the invocation of an attempt that has met a bug of the platform on this node. Silence would look like a dead node, and have
+     * the function run again to the same end. Home denies the failure if a commit may have taken effect, and then finishes that.
+     */
+    public Optional<Entry> failBroken(Attempt attempt, String node, Exception bug) {
+        Fault fault = PermanentFailureException.internalError(node, bug).fault();
+        if (attempt.task().isPresent()) {
+            forks.failTask(attempt, fault);
+            return Optional.empty();
+        }
+        try {
+            return entryOf(committer.coordinator().fail(attempt, fault));
+        } catch (HomeUnreachable | StoreException _) {
+            attempt.stopAtSilence();
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<Entry> entryOf(CommitOutcome decision) {
+        return decision instanceof CommitOutcome.Ended(var toAnnounce) ? toAnnounce : Optional.empty();
     }
 
     private CommitOutcome runOnce(Attempt attempt, Step first) throws SupersededException, HomeUnreachable {

@@ -7,6 +7,7 @@ import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.store.object.StoreException;
@@ -41,6 +42,10 @@ public record Forks(TaskRunner runner) {
                                     reads, Grants.of(attempt.request().getCode())))
                     .run();
         }
+    }
+
+    void failTask(Attempt task, Fault fault) {
+        var _ = runner.report(task, TaskReport.newBuilder().setDoomed(fault));
     }
 
     /** Tells the parent whatever comes of the task on this node. */

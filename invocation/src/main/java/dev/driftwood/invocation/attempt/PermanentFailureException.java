@@ -56,6 +56,13 @@ public final class PermanentFailureException extends Exception {
         return of("origin_unavailable", String.valueOf(failure.getMessage()));
     }
 
+    /** The exception's own message may quote anything that the node holds, so only the log has it. */
+    static PermanentFailureException internalError(String node, Exception cause) {
+        return of(
+                "internal_error",
+                "Driftwood met an error of its own (" + cause.getClass().getSimpleName() + "); see the log of " + node);
+    }
+
     public static PermanentFailureException undelivered() {
         return of("rendition_undelivered", "the node that asked for the rendition did not take it");
     }

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * The modules that this node has loaded. A node that runs the native engine waits for a module's native code if there is
  * any, however long fetching it takes. It falls back to the JVM engine only if there is none, and then asks for it.
  */
-public final class LoadedModules {
+public final class LoadedModules implements ModuleLoader {
     private static final Logger log = LoggerFactory.getLogger(LoadedModules.class);
 
     private static final String NOT_COMPILED_YET = "no node has compiled it for this node's processor";
@@ -90,6 +90,7 @@ public final class LoadedModules {
     }
 
     /** Waits for the code to be loaded. Callers share one load, and a failed one is tried again by the next. */
+    @Override
     public LoadedModule load(Code code) throws InvalidModuleException {
         return load(code.getHash());
     }

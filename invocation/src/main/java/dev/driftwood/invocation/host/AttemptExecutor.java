@@ -8,7 +8,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.function.LoadedModule;
-import dev.driftwood.invocation.function.LoadedModules;
+import dev.driftwood.invocation.function.ModuleLoader;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -22,6 +22,7 @@ import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.InvalidModuleException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
 
     private final AttemptTrace.Stop here;
     private final EffectHandler handler;
-    private final LoadedModules modules;
+    private final ModuleLoader modules;
     private final GuestMemoryPool guestMemoryPool;
     private final InvocationAdmission admission;
     private final PrefixSharing sharing;
@@ -54,7 +55,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     public AttemptExecutor(
             AttemptTrace.Stop here,
             EffectHandler handler,
-            LoadedModules modules,
+            ModuleLoader modules,
             GuestMemoryPool guestMemoryPool,
             InvocationAdmission admission,
             PrefixSharing sharing,
@@ -219,8 +220,10 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         attemptHeartbeats.add(visit);
         Thread.startVirtualThread(() -> {
             var _ = InvocationRecovery.logAs(attempt.id());
+            boolean isLoaded = false;
             try (GuestMemoryLease lodger = visit.lodger()) {
                 LoadedModule module = modules.load(attempt.request().getCode());
+                isLoaded = true;
                 module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
                 LoadedFunction function = module.function();
                 handler.run(
@@ -234,6 +237,11 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
                 Thread.currentThread().interrupt();
             } catch (InvalidModuleException | InvalidContinuationException | RuntimeException e) {
                 log.error("An attempt broke", e);
+                // A node's own disk, or its copy of the code, may be at fault. Then another node deserves a try.
+                boolean mayBeThisNode = (!isLoaded || e instanceof UncheckedIOException) && !attempt.isRetry();
+                if (!mayBeThisNode && !visit.lodger().isCancelled()) {
+                    handler.failBroken(attempt, here.node(), e).ifPresent(announce);
+                }
             } finally {
                 attemptHeartbeats.remove(visit);
                 attempt.times().log(attempt.task().isPresent() ? "task" : "attempt", attempt.id());

@@ -15,6 +15,13 @@ public interface OutsideClient {
         void writeTo(OutputStream connection) throws IOException;
     }
 
+    /** Carries what stops the attempt through the HTTP client, which takes anything else for the service's fault. */
+    final class Stopped extends RuntimeException {
+        public Stopped(Exception cause) {
+            super(cause);
+        }
+    }
+
     /** A body that is never held whole. */
     record StreamedBody(long length, Writer writer) {}
 
@@ -25,7 +32,7 @@ public interface OutsideClient {
      * Returns a reply in which none of the granted secrets appears, or says why there is none.
      *
      * @param granted the names of all the function's secrets, since a reply may repeat an earlier request
-     * @param pays for each further part of the reply, in bytes. What it or the body throws is thrown here
+     * @param pays for each further part of the reply, in bytes. It and the body may throw {@link Stopped}
      */
     EffectAnswer send(
             OutsideRequest request,

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.attempt.EffectAnswerer;
 import dev.driftwood.invocation.attempt.PermanentFailureException;
 import dev.driftwood.invocation.attempt.ReadBuffer;
 import dev.driftwood.invocation.attempt.SupersededException;
+import dev.driftwood.invocation.outside.OutsideClient.Stopped;
 import dev.driftwood.invocation.wire.Environment;
 import dev.driftwood.invocation.wire.OutsideProgress;
 import dev.driftwood.invocation.wire.OutsideRequest;
@@ -41,13 +42,6 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
 
     private static final int PIECE_BYTES = 128 << 10;
     private static final EffectAnswer QUEUED = new EffectAnswer.Reply(202, List.of(), ByteString.EMPTY);
-
-    /** Carries what stops the attempt through the HTTP client. */
-    private static final class Stopped extends RuntimeException {
-        Stopped(Exception cause) {
-            super(cause);
-        }
-    }
 
     @Override
     public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
@@ -102,10 +96,11 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
                     patience(),
                     this::pay);
         } catch (Stopped stopped) {
-            if (stopped.getCause() instanceof PermanentFailureException failure) {
-                throw failure;
+            switch (stopped.getCause()) {
+                case PermanentFailureException failure -> throw failure;
+                case RuntimeException unchecked -> throw unchecked;
+                case null, default -> throw new SupersededException(String.valueOf(stopped.getMessage()));
             }
-            throw new SupersededException(String.valueOf(stopped.getMessage()));
         }
     }
 
@@ -144,7 +139,7 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
             var read = new Effect.Read(whole.key(), whole.version(), at, length, whole.objectBytes());
             try (buffer) {
                 ((EffectAnswer.Bytes) inner.perform(read, rest, buffer)).copyTo(MemorySegment.ofArray(piece));
-            } catch (PermanentFailureException | SupersededException e) {
+            } catch (PermanentFailureException | SupersededException | RuntimeException e) {
                 throw new Stopped(e);
             }
             connection.write(piece, 0, length);
