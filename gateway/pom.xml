@@ -17,6 +17,7 @@
     <!-- AWS's own signer, so that signatures are tested against code that shares nothing with ours. -->
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-fileupload2-core</artifactId><version>2.0.0-M5</version></dependency>
     <dependency><groupId>software.amazon.awssdk</groupId><artifactId>http-auth-aws</artifactId><version>2.59.7</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-base</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
     <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId></dependency>
   </dependencies>

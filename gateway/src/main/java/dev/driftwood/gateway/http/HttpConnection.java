@@ -111,7 +111,7 @@ final class HttpConnection implements Runnable {
             outbox.sendLast(status);
             return false;
         }
-        var body = new RequestBody(request, inbox, outbox, limits.stall());
+        var body = new RequestBody(request, inbox, outbox, limits);
         try {
             boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
             var exchange = new HttpExchange(request, isEncrypted, body, outbox, client, isFinishing);

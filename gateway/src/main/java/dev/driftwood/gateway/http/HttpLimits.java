@@ -26,6 +26,8 @@ public record HttpLimits(
 
     private static final int MOST_CONNECTIONS = 16_384;
 
+    private static final int PATIENCE_OVER_SKIP = 10;
+
     /** So that a node with all the connections that it may have can still send a large reply. */
     private static final int SPARE_BYTES = 4 << 20;
 
@@ -51,6 +53,11 @@ public record HttpLimits(
                 Duration.ofMinutes(10),
                 Duration.ofSeconds(10),
                 Duration.ofSeconds(2));
+    }
+
+    /** How long a reply waits for the rest of a small body that nobody wants, so that the connection can be used again. */
+    Duration skip() {
+        return patience.dividedBy(PATIENCE_OVER_SKIP);
     }
 
     /** Room for a key of 1,024 escaped bytes and the parameters of a presigned URL. */

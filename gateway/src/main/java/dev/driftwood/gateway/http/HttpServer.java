@@ -62,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
     private final Budget held;
 
     private final Semaphore refusals;
-    private final RecentRefusals recentRefusals = new RecentRefusals(MonotonicClock.SYSTEM);
+    private final RecentRefusals recentRefusals;
     private final HttpHandler handler;
     private final Channel listener;
     private volatile boolean finishing;
@@ -81,6 +81,18 @@ public final class HttpServer implements AutoCloseable {
             HttpHandler handler,
             BooleanSupplier isStarved)
             throws IOException {
+        this(address, tls, limits, handler, isStarved, new RecentRefusals(MonotonicClock.SYSTEM));
+    }
+
+    HttpServer(
+            InetSocketAddress address,
+            Optional<Tls> tls,
+            HttpLimits limits,
+            HttpHandler handler,
+            BooleanSupplier isStarved,
+            RecentRefusals recentRefusals)
+            throws IOException {
+        this.recentRefusals = recentRefusals;
         this.tls = tls;
         this.handshakes = new UnfinishedHandshakes(limits.memoryBytes());
         this.limits = limits;

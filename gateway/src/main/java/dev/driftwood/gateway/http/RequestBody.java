@@ -23,11 +23,9 @@ final class RequestBody extends BlockInputStream {
     /** An unread body up to this size is read and dropped, which is cheaper than a new connection. */
     private static final int MAX_SKIPPED_BYTES = InboundMessageQueue.NARROW_WINDOW_BYTES;
 
-    private static final Duration SKIP_TIMEOUT = Duration.ofMillis(200);
-
     private final InboundMessageQueue inbox;
     private final BlockingSocketWriter outbox;
-    private final Duration stall;
+    private final HttpLimits limits;
     private final long declaredLength;
     private boolean awaitsContinue;
     private volatile boolean complete;
@@ -35,10 +33,10 @@ final class RequestBody extends BlockInputStream {
     private long bytesRead;
     private ByteBuf part = Unpooled.EMPTY_BUFFER;
 
-    RequestBody(HttpRequest request, InboundMessageQueue inbox, BlockingSocketWriter outbox, Duration stall) {
+    RequestBody(HttpRequest request, InboundMessageQueue inbox, BlockingSocketWriter outbox, HttpLimits limits) {
         this.inbox = inbox;
         this.outbox = outbox;
-        this.stall = stall;
+        this.limits = limits;
         this.declaredLength = HttpUtil.isTransferEncodingChunked(request) ? -1 : HttpUtil.getContentLength(request, 0L);
         this.awaitsContinue = HttpUtil.is100ContinueExpected(request);
     }
@@ -70,7 +68,7 @@ final class RequestBody extends BlockInputStream {
             if (complete) {
                 return -1;
             }
-            advance(stall);
+            advance(limits.stall());
         }
         int count = Math.min(length, part.readableBytes());
         part.readBytes(destination, offset, count);
@@ -83,10 +81,10 @@ final class RequestBody extends BlockInputStream {
         if (complete || broken || awaitsContinue || declaredLength < 0 || declaredLength > MAX_SKIPPED_BYTES) {
             return complete;
         }
-        long end = System.nanoTime() + SKIP_TIMEOUT.toNanos();
+        long end = System.nanoTime() + limits.skip().toNanos();
         try {
             while (!complete) {
-                advance(declaredLength == 0 ? stall : Duration.ofNanos(end - System.nanoTime()));
+                advance(declaredLength == 0 ? limits.stall() : Duration.ofNanos(end - System.nanoTime()));
             }
             return true;
         } catch (RequestFailure e) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.gateway.http.RawClient.Reply;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -62,12 +64,21 @@ class HttpServerTest {
     @Test
     void aRefusalIsRepeatedWithoutTheHandlerOnlyForALikeRequestThatIsNext() throws IOException {
         var handled = new CompletableFuture<Thread>();
+        var bothQueued = new CompletableFuture<Boolean>();
         RawClient client = connect(serve(exchange -> {
             handled.complete(Thread.currentThread());
-            exchange.send(
-                    Response.of(429, "text/plain", exchange.request().body().readAllBytes())
-                            .repeatedBy((_, body) -> Optional.of(("quick " + body).getBytes(ISO_8859_1))
-                                    .filter(_ -> !body.equals("p"))));
+            byte[] body = exchange.request().body().readAllBytes();
+            if (body[0] == 'p') {
+                bothQueued.join();
+            }
+            exchange.send(Response.of(429, "text/plain", body).repeatedBy((_, next) -> {
+                if (next.equals("p")) {
+                    // The event loop runs this once it has decoded all of the read that brought "p".
+                    ThreadExecutorMap.currentExecutor().execute(() -> bothQueued.complete(true));
+                    return Optional.empty();
+                }
+                return Optional.of(("quick " + next).getBytes(ISO_8859_1));
+            }));
         }));
         String post = "POST /a HTTP/1.1\r\nAuthorization: one\r\nContent-Length: 1\r\n\r\n";
         List<String> replies = new ArrayList<>();
@@ -350,7 +361,13 @@ class HttpServerTest {
     }
 
     private HttpServer serve(HttpLimits limits, HttpHandler handler) throws IOException {
-        var server = new HttpServer(new InetSocketAddress("127.0.0.1", 0), Optional.empty(), limits, handler);
+        var server = new HttpServer(
+                new InetSocketAddress("127.0.0.1", 0),
+                Optional.empty(),
+                limits,
+                handler,
+                () -> false,
+                new RecentRefusals(new VirtualClock(0)));
         opened.add(server);
         return server;
     }
