@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,16 +34,30 @@ class ExampleSiteTest {
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         blocklist = Files.createFile(folder.resolve("blocklist"));
-        int port;
-        try (var free = new ServerSocket(0)) {
-            port = free.getLocalPort();
-        }
+        int port = freePort();
         address = "http://localhost:" + port;
         site = TERMINAL.start(
                 Terminal.command("site", "--port", String.valueOf(port), "--blocklist", blocklist.toString()),
                 Map.of());
         if (site.inputReader().lines().noneMatch(line -> line.endsWith(address))) {
             throw new AssertionError(site.errorReader().readAllAsString());
+        }
+    }
+
+    /** The site's origin must be known before it listens. The kernel gives no outgoing connection a port this low meanwhile. */
+    private static int freePort() {
+        return new Random()
+                .ints(20_000, 30_000)
+                .filter(ExampleSiteTest::isFree)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 
