@@ -177,7 +177,7 @@ final class TriggerCheck {
             Call write = writes.get(object);
             if (call.request() instanceof Request.Put && call.reply() instanceof Reply.Saved) {
                 writes.put(object, call);
-            } else if (call.request() instanceof Request.Delete) {
+            } else if (mayHaveDeleted(call)) {
                 writes.remove(object);
             } else if (call.request() instanceof Request.StartJob start) {
                 jobs.add(start.job());
@@ -203,6 +203,11 @@ final class TriggerCheck {
             }
         }
         return List.copyOf(late.values());
+    }
+
+    private static boolean mayHaveDeleted(Call call) {
+        return call.request() instanceof Request.Delete
+                && (call.reply() instanceof Reply.Saved || ClientAccesses.leavesDoubt(call.reply()));
     }
 
     private static boolean lacksLine(int line, Call read, Call write) {

@@ -211,6 +211,17 @@ class ExcusesTest {
     }
 
     @Test
+    void onlyADeleteThatMayHaveTakenEffectExcusesALateTrigger() {
+        var tally = new Request.Tally(KEY, "t");
+        var delete = new Request.Delete(KEY);
+        story.put(KEY, "x", new Reply.Saved(1)).call(delete, new Reply.Problem(503, ""));
+        assertThat(story.after(31).call(tally, MISSING).broken()).contains(Promise.ANSWER);
+
+        HandMade deleted = new HandMade().put(KEY, "x", new Reply.Saved(1)).call(delete, new Reply.Saved(2));
+        assertThat(deleted.after(31).call(tally, MISSING).broken()).doesNotContain(Promise.ANSWER);
+    }
+
+    @Test
     void busyNodesMayKeepAnEventWaitingButNotItsInvocation() {
         var tally = new Request.Tally(KEY, "t");
         var halfDone = new Reply.Found(1, digest("x"), List.of(Request.Tally.label("1", 0)), null);
