@@ -64,15 +64,12 @@ class DocumentsTest {
     }
 
     @Test
-    void everyKnownIssueHasAFailingTestAndEveryOtherSuchTestShowsALimit() {
-        List<String> limits = titlesIn("docs/limits.md");
+    void theKnownIssuesAreThoseThatTestsShow() {
         Stream<String> shown = Stream.of(ROOT.toFile().list())
                 .filter(module -> !module.equals("testing"))
                 .flatMap(module -> filesIn(module + "/src/test", ".java"))
                 .flatMap(source -> found("@ExpectedToFail\\(\\s*issue =\\s*\"([^\"]+)\"", Folders.read(source)));
-        assertThat(titlesIn("docs/known-issues.md"))
-                .containsExactlyInAnyOrderElementsOf(
-                        shown.filter(title -> !limits.contains(title)).collect(toSet()));
+        assertThat(titlesIn("docs/known-issues.md")).containsExactlyInAnyOrderElementsOf(shown.collect(toSet()));
     }
 
     private static List<String> titlesIn(String page) {
