@@ -4,21 +4,27 @@
 #
 # Maven would finish one module's tests before it began the next one's, and most cores would wait for each module's
 # slowest class. Here the classes of all modules share two queues, and each runs with its module's class path and folder.
+# A JVM that depends on real time has cores of its own. Those that only compute get the time that the others leave.
 set -euo pipefail
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 reports=$root/build/test-reports
 
 # What a class needs is told by the fixtures that it names, or that its superclasses name.
-readonly NEEDS_PROCESSES='\b(ClusterFixture|LocalCluster|Campaign|Terminal|Workbench|Corpus|lab\.invocation)\b'
-readonly NEEDS_CLUSTER_OR_CODEC='\b(TestCluster|StoreRig|StoreScenario|Scripts|[A-Za-z]*Simulation(Test)?|RealCodecTest)\b|build/(examples|functions|tools)'
+readonly NEEDS_CAMPAIGN='\bCampaign\b'
+readonly NEEDS_PROCESSES='\b(ClusterFixture|LocalCluster|Terminal|lab\.invocation)\b'
+readonly NEEDS_CLUSTER='\b(TestCluster|StoreRig|StoreScenario)\b'
+readonly NEEDS_CODEC_OR_SIMULATOR='\b(Workbench|Corpus|Scripts|[A-Za-z]*Simulation(Test)?|RealCodecTest)\b|build/(examples|functions|tools)'
 # It measures its JVM, which other classes would disturb.
 readonly NEEDS_OWN_JVM='\b(Heap|ManagementFactory|System\.gc|totalMemory|FifoVirtualThreadScheduler|SpareCarriers|Logging)\b|/proc/self'
 
-# A cluster of real processes passes on two cores, and needs more only for the moments when all of its nodes start.
-readonly CORES_FOR_PROCESSES=3
-# The other queue runs beside that one, and most of its time goes to waiting for elections and leases.
-readonly CORES_FOR_OTHERS=5
+# A campaign starts many nodes at once, again and again, under load.
+readonly CORES_FOR_A_CAMPAIGN=8
+readonly CORES_FOR_PROCESSES=4
+readonly CORES_FOR_A_JVM=2
+# One core in so many is given to no JVM alone, so that those which only compute never stand still.
+readonly CORES_OVER_SPARE=8
+readonly CORES_OVER_COMPUTING_JVMS=4
 readonly CLASSES_IN_A_JVM=6
 readonly LINES_OF_A_FAILURE=6
 
@@ -42,8 +48,10 @@ list_classes() {
       local class=${source%.java} && class=${class//\//.}
       [[ $module/$class =~ $1 ]] || continue
       mapfile -t sources < <(lineage "$source")
-      if grep -qE "$NEEDS_PROCESSES" "${sources[@]}"; then kind=processes
-      elif grep -qE "$NEEDS_CLUSTER_OR_CODEC" "${sources[@]}"; then kind=slow
+      if grep -qE "$NEEDS_CAMPAIGN" "${sources[@]}"; then kind=campaign
+      elif grep -qE "$NEEDS_PROCESSES" "${sources[@]}"; then kind=processes
+      elif grep -qE "$NEEDS_CLUSTER" "${sources[@]}"; then kind=cluster
+      elif grep -qE "$NEEDS_CODEC_OR_SIMULATOR" "${sources[@]}"; then kind=computing
       elif grep -qE "$NEEDS_OWN_JVM" "${sources[@]}"; then kind=alone
       else kind=shared
       fi
@@ -69,7 +77,7 @@ run_jvm() {
   cd "$root/$1" && shift
   [ $# -eq 1 ] || name+=+$(($# - 1))
   local log=$reports/$name.log
-  { time "$JAVA_HOME/bin/java" @"$root/jvm.options" -ea -Ddriftwood.home="$root" \
+  { time "$JAVA_HOME/bin/java" @"$root/jvm.options" -ea -Ddriftwood.home="$root" -Ddriftwood.test.seed="$seed" \
     -cp "$target/test-classes:$target/classes:$(<"$target/test-classpath")" org.junit.platform.console.ConsoleLauncher \
     execute "${@/#/--select-class=}" --fail-if-no-tests --disable-banner --disable-ansi-colors --details=tree \
     --reports-dir="$reports/$name" >"$log" 2>&1; } 2>"$log.time" || status=$?
@@ -82,8 +90,18 @@ run_jvm() {
   printf '%-6s %4d s %5d s of CPU  %s\n' "$verdict" "$wall" "$((user + system))" "$name"
 }
 
-# queue CORES_FOR_EACH: runs the JVMs that are named on its input.
-queue() { xargs -r -L 1 -P "$((($(nproc) + $1 - 1) / $1))" bash -c 'run_jvm "$@"' run_jvm; }
+# with_cores COUNT: puts that before each line.
+with_cores() { sed "s/^/$1 /"; }
+
+# on_own_cores SPARE_CORES: runs the JVMs that are named on its input, each after its number of cores.
+on_own_cores() { "$root/scripts/on_own_cores.py" --spare "$1" bash -c 'run_jvm "$@"' run_jvm; }
+
+# in_idle_time: runs the JVMs that are named on its input, on whichever cores have nothing else to do.
+in_idle_time() {
+  xargs -r -L 1 -P "$((($(nproc) - 1) / CORES_OVER_COMPUTING_JVMS + 1))" chrt --idle 0 bash -c 'run_jvm "$@"' run_jvm
+}
+
+quick_jvms() { jvms 'alone|shared' | tac | with_cores "$CORES_FOR_A_JVM"; }
 
 total() { sed -nE "s/^\[ +([0-9]+) $1 +\]$/\1/p" "$reports"/*.log | awk '{ sum += $1 } END { print sum + 0 }'; }
 
@@ -105,15 +123,22 @@ pattern=${1:-.}
 classes=$(list_classes "$pattern")
 [ -n "$classes" ] || { echo "No test class matches '$1'." >&2; exit 2; }
 rm -rf "$reports" && mkdir -p "$reports" && touch "$reports/failed"
-export root reports
+# Random inputs change with each commit, and are the same wherever one commit is tested.
+seed=$((16#$({ git -C "$root" rev-parse --short=15 'HEAD^{tree}' || echo 0; } 2>/dev/null)))
+export root reports seed
 export -f run_jvm
 if [ "${1:-}" = --quick ]; then
-  jvms 'alone|shared' | tac | queue 1
+  quick_jvms | on_own_cores 0
 else
-  jvms processes | queue "$CORES_FOR_PROCESSES" &
-  # On a small machine, the second queue would take the cores that the first one's nodes need.
-  [ "$(nproc)" -ge $((CORES_FOR_PROCESSES + CORES_FOR_OTHERS)) ] || wait $!
-  { jvms slow; jvms 'alone|shared' | tac; } | queue "$CORES_FOR_OTHERS"
+  spare=$(($(nproc) / CORES_OVER_SPARE))
+  jvms computing | in_idle_time &
+  [ "$spare" -gt 0 ] || wait $!
+  {
+    jvms campaign | with_cores "$CORES_FOR_A_CAMPAIGN"
+    jvms processes | with_cores "$CORES_FOR_PROCESSES"
+    jvms cluster | with_cores "$CORES_FOR_A_JVM"
+    quick_jvms
+  } | on_own_cores "$spare"
   wait $!
 fi
 
@@ -126,7 +151,7 @@ done <"$reports/failed"
 # JUnit reports a test that is marked ExpectedToFail as aborted, with these words.
 sed -nE 's/.* Failed as expected: //p' "$reports"/*.log | sort >"$reports/known-issues"
 expected=$(wc -l <"$reports/known-issues")
-printf '\n%d failed as expected, each for an entry of docs/known-issues.md or docs/limits.md\n' "$expected"
+printf '\n%d failed as expected, each for an entry of docs/known-issues.md\n' "$expected"
 uniq -c "$reports/known-issues"
 while read -r log; do digest "$log"; done <"$reports/failed"
 printf '%d passed, %d failed, %d skipped\n' "$(total 'tests successful')" \

@@ -16,7 +16,7 @@ class QuickTestsTest {
                         .run()
                         .lines())
                 .containsExactlyInAnyOrder(
-                        "processes lab dev.driftwood.lab.functions.IntraRefreshTest",
+                        "computing lab dev.driftwood.lab.functions.IntraRefreshTest",
                         "shared lab dev.driftwood.lab.QuickTestsTest");
     }
 }
