@@ -3,6 +3,7 @@
 #
 # It leaves that commit's tree in build/releases/COMMIT. There jars/ has its classes, and modules/ has its `append` and the
 # functions of lab/src/test/resources/upgrade as its own SDK builds them. Only those last are built again by a later run.
+# The functions in its folders since-COMMIT are for that release and later ones.
 set -euo pipefail
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -23,7 +24,12 @@ if [ ! -d jars ]; then
   rm -rf ./*/target
 fi
 
-for source in "$root"/lab/src/test/resources/upgrade/*; do
+sources=("$root"/lab/src/test/resources/upgrade/*.*)
+for folder in "$root"/lab/src/test/resources/upgrade/since-*; do
+  if git -C "$root" merge-base --is-ancestor "${folder##*-}" "$1"; then sources+=("$folder"/*); fi
+done
+
+for source in "${sources[@]}"; do
   name=$(basename "$source")
   compiler=functions/sdk/cc
   [[ $name != *.js ]] || compiler=functions/sdk/js

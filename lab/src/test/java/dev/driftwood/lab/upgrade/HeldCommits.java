@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * Accepted invocations that a debugger holds at each step of format V47's commit, with plain and routed ids. Home decides the
+ * Accepted invocations that a debugger holds at each step of the commit of formats V47 and V51, with plain and routed ids. Home decides the
  * rounds of those that append, and one of its keys decides a round of puts.
  */
 final class HeldCommits {

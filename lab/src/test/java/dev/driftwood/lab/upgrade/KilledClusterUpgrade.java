@@ -2,6 +2,7 @@ package dev.driftwood.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
@@ -32,8 +33,9 @@ final class KilledClusterUpgrade {
             old.kill(behind);
             var data = StoredData.madeBy(old, api);
             var breakpoints = new Breakpoints(List.of(applied, crashed));
-            Optional<HeldCommits> commits =
-                    release.isV47() ? Optional.of(new HeldCommits(api, release)) : Optional.empty();
+            Optional<HeldCommits> commits = release.isAtLeast(FormatVersion.V47)
+                    ? Optional.of(new HeldCommits(api, release))
+                    : Optional.empty();
             var writers = new Writers(release);
             writers.runInto(crashed.client(), () -> {
                 commits.ifPresent(held -> held.begin(breakpoints));
@@ -49,7 +51,8 @@ final class KilledClusterUpgrade {
                             switch (release.format()) {
                                 case V37 -> "this release knows only format 37";
                                 case V40 -> "this release reads only the formats [37, 40]";
-                                default -> "this release reads only the formats [37, 40, 47]";
+                                case V47 -> "this release reads only the formats [37, 40, 47]";
+                                default -> "this release reads only the formats [37, 40, 47, 51]";
                             });
 
             // The old release compiled for both engines, and each must use that or compile anew.

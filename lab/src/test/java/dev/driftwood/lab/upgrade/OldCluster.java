@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -32,6 +33,7 @@ final class OldCluster implements AutoCloseable {
     private static final int SEEDS = 3;
 
     private final OldRelease release;
+    private final ClusterFixture fixture;
     private final LocalCluster lab;
     private final String settings;
     private final Map<LabNode, Process> processes = new HashMap<>();
@@ -40,6 +42,7 @@ final class OldCluster implements AutoCloseable {
     /** @param settings further lines for the old nodes' files */
     OldCluster(OldRelease release, ClusterFixture fixture, int storageNodes, String... settings) {
         this.release = release;
+        this.fixture = fixture;
         this.lab = fixture.create(ClusterSpec.of(storageNodes, 0).withSetting("cluster.secret", SECRET));
         this.settings = String.join("\n", settings);
         lab.nodes().forEach(node -> settingsFromV47(node).forEach(node::setSetting));
@@ -66,6 +69,11 @@ final class OldCluster implements AutoCloseable {
         JsonNode status = Api.of(lab.nodes().getFirst()).awaitSettled();
         ids.putAll(idsIn(status));
         return status;
+    }
+
+    /** A cluster of one, with the present code, that ends with the test. */
+    LocalCluster startAnother() {
+        return fixture.start(ClusterSpec.of(1, 0));
     }
 
     /** The id under which the old node was a member. */
@@ -115,7 +123,7 @@ final class OldCluster implements AutoCloseable {
 
     /** They are the same before and after. */
     private Map<String, String> settingsFromV47(LabNode node) {
-        return release.isV47()
+        return release.isAtLeast(FormatVersion.V47)
                 ? Map.of("store.disks", Folders.create(furtherDiskOf(node)).toString())
                 : Map.of();
     }

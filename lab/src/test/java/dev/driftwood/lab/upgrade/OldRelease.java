@@ -27,8 +27,13 @@ record OldRelease(FormatVersion format, Path root) {
         return build(FormatVersion.V47, "a37c69a0");
     }
 
-    boolean isV47() {
-        return format == FormatVersion.V47;
+    /** The last that wrote format V51. */
+    static OldRelease v51() {
+        return build(FormatVersion.V51, "54b080bd");
+    }
+
+    boolean isAtLeast(FormatVersion version) {
+        return format.compareTo(version) >= 0;
     }
 
     boolean isV37() {
@@ -61,7 +66,7 @@ record OldRelease(FormatVersion format, Path root) {
                 "-XX:CompilerDirectivesFile=" + root.resolve("lab/crowded.json"),
                 "-XX:MaxRAM=3g",
                 // A thread that HeldCommits holds keeps its carrier.
-                "-XX:ActiveProcessorCount=" + (isV47() ? 24 : 4),
+                "-XX:ActiveProcessorCount=" + (isAtLeast(FormatVersion.V47) ? 24 : 4),
                 "-Ddriftwood.prepared.cache=" + root.resolve("build/prepared")));
         command.addAll(List.of(jvmOptions));
         command.addAll(List.of("-cp", root + "/jars/*", "dev.driftwood.node.Main", "--config", config.toString()));

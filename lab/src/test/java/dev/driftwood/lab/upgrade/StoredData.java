@@ -2,6 +2,7 @@ package dev.driftwood.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.cluster.LabNode;
@@ -25,11 +26,15 @@ record StoredData(StoredObjects objects, StoredFunctions functions, List<Feature
         if (!old.release().isV37()) {
             features.add(new StoredAttributes(api));
         }
-        if (old.release().isV47()) {
+        if (old.release().isAtLeast(FormatVersion.V47)) {
             features.add(new StoredVersions(api));
             features.add(new StoredJobs(api));
             assertThat(OldCluster.furtherDiskOf(old.lab().node("s0")))
                     .isDirectoryRecursivelyContaining("glob:**/hash-*/*");
+        }
+        if (old.release().isAtLeast(FormatVersion.V51)) {
+            features.add(new StoredWorkflows(api, old.release()));
+            features.add(new StoredOrigin(api, old.startAnother()));
         }
         return new StoredData(objects, functions, features);
     }

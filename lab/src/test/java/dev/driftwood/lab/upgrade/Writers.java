@@ -2,6 +2,7 @@ package dev.driftwood.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.client.InvocationReply;
 import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
@@ -132,7 +133,8 @@ final class Writers {
     /** A routed one commits its append and its outcome in one entry. */
     private String idOf(int number) {
         return ids.computeIfAbsent(
-                number, _ -> release.isV47() && number % 2 == 1 ? idRoutedTo(LOG) : "load-" + number);
+                number,
+                _ -> release.isAtLeast(FormatVersion.V47) && number % 2 == 1 ? idRoutedTo(LOG) : "load-" + number);
     }
 
     /** A resend must have the same bytes, which a map does not promise. */
