@@ -279,6 +279,33 @@ class OutOfRoomTest {
         }
     }
 
+    /** Until it has heard of both disks, a leader cannot tell such a write from one that comes just before they fill. */
+    @Test
+    void aWriteThatComesAsTwoDisksFillIsSavedOnceInDoubtOrRefusedForGood() throws Exception {
+        for (int number = 0; number < 2; number++) {
+            mountDisk(Files.createDirectory(folder.resolve("n" + number)), "size=128m");
+        }
+        try (var cluster = clusterWithASavedWrite()) {
+            Path first = fill(cluster.node(0).folder);
+            Path second = fill(cluster.node(1).folder);
+
+            Throwable failure = catchThrowable(() -> cluster.node(2).append("early", TIME_TO_GO_WRONG));
+            Files.delete(first);
+            Files.delete(second);
+            cluster.node(2).save("later");
+
+            List<String> before = cluster.node(2).items().stream()
+                    .filter(item -> !item.equals("later"))
+                    .toList();
+            switch (failure) {
+                case null -> assertThat(before).containsExactly("saved", "early");
+                case NotApplied _ -> assertThat(before).containsExactly("saved");
+                case OutcomeUnknown _ -> assertThat(before).isIn(List.of("saved"), List.of("saved", "early"));
+                default -> throw new AssertionError(failure);
+            }
+        }
+    }
+
     /** The leader's disk is full too, so that it does not matter who leads. */
     @Test
     void andThoughBothOfItHaveNoFreeByte() throws Exception {

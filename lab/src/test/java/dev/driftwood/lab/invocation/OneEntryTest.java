@@ -36,15 +36,22 @@ class OneEntryTest {
     private static final int LARGE = 300_000;
 
     private static TestCluster cluster;
+    private static double firstCommands;
 
     @BeforeAll
     static void start() throws IOException {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(3, 1)));
         cluster.deployGuest("blind", "blind");
+        firstCommands = commandsFor("end", SMALL, OneEntryTest::routedTo);
         // Until then, holders have the notes of early runs logged.
         await().pollDelay(EarlyRunKeeper.SURE_AFTER)
                 .atMost(TestCluster.PATIENCE)
                 .until(() -> true);
+    }
+
+    @Test
+    void inAClusterThatHasJustStartedARoutedCallTakesOnlyItsNoteAndItsCommit() {
+        assertThat(firstCommands / CALLS).isBetween(0.6, 2.4);
     }
 
     @ParameterizedTest
