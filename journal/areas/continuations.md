@@ -133,3 +133,5 @@ Files first took effect [one by one](../69-files-that-behave.md), and now go int
 - [3035](../3035-a-404-stopped-a-deployment.md) A deletion that got 404 stopped a deployment
 - [3093](../3093-bigints-differed-from-nodes.md) BigInts differed from Node's
 - [3155](../3155-a-forged-folder-in-a-bucket.md) A forged continuation had a folder in a bucket
+- [5201](../5201-a-fetch-without-time-left.md) A fetch that had no time left failed its whole call
+- [5202](../5202-a-malformed-status-line.md) A malformed status line had a POST sent five times

@@ -196,3 +196,4 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [3342](../3342-a-failure-dropped-its-output.md) A failure dropped what it had printed
 - [3343](../3343-drained-nodes-blocked-an-upgrade.md) Drained nodes blocked the end of an upgrade
 - [3960](../3960-a-slow-home-is-timed-first.md) A slow home is timed before it accepts a long round
+- [5200](../5200-a-bug-looked-like-a-dead-node.md) A bug in the platform looked like a dead node

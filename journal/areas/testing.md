@@ -75,6 +75,8 @@ and [where the time goes on 24](../3800-where-the-time-goes.md) and [on 240](../
 - [4440](../4440-what-left-the-manual.md) What left the manual, and where it went
 - [4441](../4441-what-the-release-misses.md) What the release misses
 - [4450](../4450-trying-to-break-erasure-witnesses-and-forwarding.md) Trying to break erasure, resting witnesses and forwarding. Do three late changes keep their promises? No wrong result, loss or leak was found, so the code stays as it is.
+- [5000](../5000-the-refused-work-and-erase.md) The refused work stays, without `erase`. CI refused a day's work for one test. Its fixes and its manual are kept, and its one new feature is not.
+- [5002](../5002-tests-get-cores-of-their-own.md) Tests that depend on real time get cores of their own. Why do tests fail now and then in CI? About 18 JVMs, their nodes, the lint and a release's build all competed for the same cores.
 
 ## Bugs
 
@@ -104,3 +106,5 @@ and [where the time goes on 24](../3800-where-the-time-goes.md) and [on 240](../
 - [3341](../3341-quick-tests-needed-codecs.md) The quick tests needed codecs
 - [3963](../3963-simulated-cores-served-in-the-wrong-order.md) The simulator's cores served calls in the wrong order
 - [4133](../4133-a-test-of-routing-drew-cheap-plain-ids.md) A test of routing drew plain ids that were as cheap as routed ones
+- [5001](../5001-a-test-assumed-an-order-of-two-threads.md) A test assumed an order of two threads
+- [5003](../5003-tests-that-had-been-eased.md) Tests that had been eased
