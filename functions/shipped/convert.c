@@ -81,6 +81,11 @@ static void encode(void) {
 }
 
 static void join(void) {
+  // Having looked at the source, this step cannot replace what was made from a later version of it.
+  dw_info source;
+  int64_t planned = dw_arg_integer("version", 1, INT64_MAX);
+  if (!dw_stat(dw_arg_string("source"), &source) || source.version != planned)
+    dw_fail("not_found", "%s has been replaced since version %lld", dw_arg_string("source"), (long long)planned);
   int count = dw_arg_integer("count", 1, MAX_PARTS), bytes = dw_arg_integer("bytes", 0, MAX_FILE_BYTES);
   dw_host_require_room(bytes, 1);
   muxer *file = muxer_of_mp4(dw_arg_integer("packets", 0, MAX_PACKETS), bytes);

@@ -112,6 +112,16 @@ class ConvertTest extends NumberedClips {
     }
 
     @Test
+    void theStepThatWritesTheOutputRequiresTheVersionThatWasPlanned() {
+        bench.ffmpeg(TWELVE_SECONDS + "-t 1 clip.mp4");
+
+        bench.runWorkflow(
+                        "convert",
+                        "'step': 'join', 'source': 'b/clip.mp4', 'version': 999999, 'output': 'b/out.mp4', 'parts': 'b/p', 'count': 1, 'bytes': 1, 'packets': 1")
+                .assertFailedWithoutWriting("not_found", "has been replaced");
+    }
+
+    @Test
     void badArgumentsAreNamed() {
         convert("absent", "").assertFailedWithoutWriting("not_found", "b/absent");
         convert("clip", ", 'lufs': 3").assertFailedWithoutWriting("bad_arguments", "lufs");
