@@ -24,6 +24,8 @@ export interface Workflow {
   steps: number;
   children: number;
   children_ended: number;
+  children_failed: number;
+  run: string;
   cancelling: boolean;
   /** When its sleep ends. */
   wakes: string | null;

@@ -120,12 +120,25 @@ export class DriftwoodClient {
 
   /** @param {string} id */
   async cancelWorkflow(id) {
-    return this.#change(id, workflowPath(id), { method: "DELETE" }, new RetrySchedule(this.#timeoutMs));
+    return this.#changeWorkflow(id, workflowPath(id), "DELETE");
   }
 
   /** @param {string} id */
   async retryWorkflow(id) {
-    return this.#change(id, `${workflowPath(id)}/retry`, { method: "POST" }, new RetrySchedule(this.#timeoutMs));
+    return this.#changeWorkflow(id, `${workflowPath(id)}/retry`, "POST");
+  }
+
+  /**
+   * It names the run that it has found, so a send that is held up cannot reach a later one.
+   * @param {string} id
+   * @param {string} path
+   * @param {string} method
+   */
+  async #changeWorkflow(id, path, method) {
+    const retries = new RetrySchedule(this.#timeoutMs);
+    const found = await this.#get(workflowPath(id), retries);
+    if (!found) throw new RefusedError(404, "no_such_workflow", "No workflow with this id has started, or its record has expired.");
+    return this.#change(id, `${path}?run=${escape(found.run)}`, { method }, retries);
   }
 
   /** @param {Record<string, string | number | null | undefined>} [filter] */

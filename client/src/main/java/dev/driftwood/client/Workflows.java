@@ -104,9 +104,16 @@ public final class Workflows {
         return value.map(given -> "&" + name + "=" + UrlEscaping.escape(given)).orElse("");
     }
 
+    /** It names the run that it has found, so a send that is held up cannot reach a later one. */
     private Workflow change(String method, String path, String id) throws DriftwoodException, InterruptedException {
-        return new Workflow(
-                client.change(method, path, BodyPublishers.noBody(), id, client.newSchedule(), new String[0]));
+        RetrySchedule retries = client.newSchedule();
+        String run = client.get(pathOf(id), retries)
+                .orElseThrow(() -> new RefusedException(
+                        404, "no_such_workflow", "No workflow with this id has started, or its record has expired."))
+                .path("run")
+                .asText();
+        return new Workflow(client.change(
+                method, path + "?run=" + UrlEscaping.escape(run), BodyPublishers.noBody(), id, retries, new String[0]));
     }
 
     private static String pathOf(String id) {

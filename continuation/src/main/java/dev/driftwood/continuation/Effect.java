@@ -142,13 +142,31 @@ public sealed interface Effect {
      *
      * @param function that of the children, or empty for the one that asks
      * @param arguments a JSON text for each child
+     * @param open the whole of each version that it can still read. While one of those will not be committed, the answer is
+     *     {@link EffectAnswer.Uncommitted}, and it asks again
      */
-    record Checkpoint(Duration sleep, String function, java.util.List<String> arguments) implements Effect {
+    record Checkpoint(Duration sleep, String function, java.util.List<String> arguments, java.util.List<Read> open)
+            implements Effect {
+        /** Such versions fill at most half of what a checkpoint can save. */
+        private static final int MOST_BYTES_WITH_UNCOMMITTED = 16 << 20;
+
         public static final int MAX_CHILDREN = 1000;
         public static final int MAX_BYTES_OF_A_CHILD = 64 << 10;
         public static final int MAX_BYTES_OF_ALL_CHILDREN = 256 << 10;
         public static final EffectAnswer OUTSIDE_A_WORKFLOW = new EffectAnswer.Rejected(
                 "only a workflow can checkpoint, call or sleep; start it with POST /v1/functions/NAME/workflows");
+
+        public Checkpoint(Duration sleep, String function, java.util.List<String> arguments) {
+            this(sleep, function, arguments, java.util.List.of());
+        }
+
+        public Checkpoint withOpen(java.util.List<Read> versions) {
+            return new Checkpoint(sleep, function, arguments, versions);
+        }
+
+        public boolean hasRoomFor(int index, Continuation rest) {
+            return rest.estimatedBytes() + open.get(index).objectBytes() <= MOST_BYTES_WITH_UNCOMMITTED;
+        }
 
         @Override
         public String key() {
@@ -240,7 +258,11 @@ public sealed interface Effect {
     }
 
     /** Creates the object if it is missing. */
-    record Append(String key, ByteString bytes, boolean isBlind) implements Mutation {}
+    record Append(String key, ByteString bytes, boolean isBlind, Condition condition) implements Mutation {
+        public Append(String key, ByteString bytes, boolean isBlind) {
+            this(key, bytes, isBlind, new Condition.Always());
+        }
+    }
 
     /**
      * Deleting what is missing succeeds, as it does in S3.

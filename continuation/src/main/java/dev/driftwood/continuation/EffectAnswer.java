@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** The result of an {@link Effect}. Each effect says which answers fit it. */
 public sealed interface EffectAnswer {
@@ -112,6 +113,13 @@ public sealed interface EffectAnswer {
 
     /** The continuation has been taken, so this run ends as a success that prints nothing. */
     record Saved() implements EffectAnswer {}
+
+    /**
+     * One of a checkpoint's open versions is the run's own, and has been replaced or deleted since.
+     *
+     * @param bytes all of it, unless it is too large to be saved with the continuation
+     */
+    record Uncommitted(int index, Optional<Bytes> bytes) implements EffectAnswer {}
 
     /**
      * Goes on from a checkpoint, with all of its limits anew.

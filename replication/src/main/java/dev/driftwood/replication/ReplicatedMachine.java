@@ -36,6 +36,11 @@ public interface ReplicatedMachine {
         return Optional.empty();
     }
 
+    /** The key of a row like that, for what the client keeps outside the table, as in files. */
+    static ByteString keyOfBytesBeside(ByteString accountKey) {
+        return accountKey.concat(ByteString.copyFrom(new byte[1]));
+    }
+
     /**
      * Whether no other command has to wait for this one's result. On a node whose cores are busy it may then take up to 0.1 s
      * longer, so as to share its work with those of other groups. Only the leader asks.

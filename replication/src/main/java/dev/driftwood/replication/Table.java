@@ -41,6 +41,10 @@ public interface Table extends TableView {
         return commandFormat().compareTo(FormatVersion.V47) <= 0;
     }
 
+    default boolean isCommandFromV51OrEarlier() {
+        return commandFormat().compareTo(FormatVersion.V51) <= 0;
+    }
+
     /** A machine may do what is new in a format only once its group has reached that format. */
     default FormatVersion format() {
         return FormatMachine.formatIn(of(FormatMachine.ID));

@@ -46,7 +46,7 @@ final class FailureCommands {
         }
 
         private static void printTable(JsonNode reply) {
-            var table = new Table("OBJECT", "VERSION", "WRITTEN", "WRITES", "CODE", "MESSAGE");
+            var table = new Table("OBJECT", "VERSION", "WRITTEN", "WRITES", "STEPS", "CODE", "MESSAGE");
             for (JsonNode failure : reply.path("failures")) {
                 table.add(
                         failure.path("object").asText(),
@@ -54,6 +54,7 @@ final class FailureCommands {
                         failure.path("written").asText(),
                         failure.path("writes").size()
                                 + failure.path("unlisted_writes").asInt(),
+                        failure.path("committed_steps").asText("?"),
                         failure.path("error").path("code").asText(),
                         failure.path("error").path("message").asText());
             }
@@ -70,7 +71,9 @@ final class FailureCommands {
     static final class Retry extends OnFailures {
         @Option(
                 names = "--writes-lost",
-                description = "Also those with the code writes_lost. Whatever they have written is written again.")
+                description =
+                        "Also those with the code writes_lost, and workflows that cannot be resumed or whose function has changed."
+                                + " Whatever they have written is written again.")
         boolean includesWritesLost;
 
         @Override

@@ -50,14 +50,16 @@ public final class WorkflowCommand {
                 && Instant.parse(record.path("wakes").asText()).isAfter(Instant.now())) {
             state = "sleeps until " + record.path("wakes").asText();
         }
+        long failed = record.path("children_failed").asLong();
         String children = workflow.children() == 0
                 ? ""
                 : String.format(
                         Locale.ROOT,
-                        "%s %,d of %,d children, ",
-                        ProgressLine.bar(workflow.endedChildren(), workflow.children()),
-                        workflow.endedChildren(),
-                        workflow.children());
+                        "%s %,d of %,d children%s, ",
+                        ProgressLine.bar(workflow.endedChildren() - failed, workflow.children()),
+                        workflow.endedChildren() - failed,
+                        workflow.children(),
+                        failed == 0 ? "" : String.format(Locale.ROOT, " (%,d failed or cancelled)", failed));
         return children + workflow.steps() + (workflow.steps() == 1 ? " step, " : " steps, ") + state;
     }
 

@@ -9,10 +9,12 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect.Checkpoint;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.host.Descriptors.OpenVersion;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.host.HostCallInterruption.Return;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
+import dev.driftwood.continuation.wire.UncommittedVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +53,7 @@ final class CheckpointCalls {
         environment.views.refetch();
         environment.views.forgetWithin(0, environment.memory.size());
         environment.joined.free();
-        if (!(environment.effects.perform(checkpoint) instanceof EffectAnswer.Resumed resumed)) {
+        if (!(perform(environment, checkpoint) instanceof EffectAnswer.Resumed resumed)) {
             throw new Return(environment.endingStep());
         }
         environment.beginStep(resumed);
@@ -67,6 +69,24 @@ final class CheckpointCalls {
                     environment.joined.size(), ByteString.copyFromUtf8(code + '\0' + result.text() + '\0'));
         }
         return environment.joined.size();
+    }
+
+    /** A saved continuation may refer only to what is committed, so it takes the bytes of every other version that it has open. */
+    private static EffectAnswer perform(HostState environment, Checkpoint checkpoint) {
+        while (true) {
+            List<OpenVersion> open = environment.descriptors.openVersions().stream()
+                    .filter(version -> version.pin().needsStore())
+                    .toList();
+            EffectAnswer answer = environment.effects.perform(checkpoint.withOpen(open.stream()
+                    .map(version -> version.pin().read(0, Long.MAX_VALUE))
+                    .toList()));
+            if (!(answer instanceof EffectAnswer.Uncommitted(int index, var bytes))) {
+                return answer;
+            }
+            UncommittedVersion.Builder saved = UncommittedVersion.newBuilder();
+            bytes.map(environment::saveVersion).ifPresent(saved::setBytes);
+            open.get(index).repin().accept(open.get(index).pin().with(saved.build()));
+        }
     }
 
     private static Checkpoint parse(HostState environment, Arguments call) {

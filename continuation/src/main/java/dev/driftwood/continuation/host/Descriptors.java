@@ -5,10 +5,12 @@ import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.wire.DirectoryState;
 import dev.driftwood.continuation.wire.ObjectRange;
 import dev.driftwood.continuation.wire.OpenDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A function's open descriptors, by number. */
 final class Descriptors {
@@ -30,6 +32,8 @@ final class Descriptors {
             OpenDescriptor.newBuilder()
                     .setDirectory(DirectoryState.newBuilder().setPreopened(true))
                     .build());
+
+    record OpenVersion(PinnedVersion pin, Consumer<PinnedVersion> repin) {}
 
     private final Map<Integer, Descriptor> open = new TreeMap<>();
 
@@ -99,6 +103,27 @@ final class Descriptors {
                 descriptor instanceof OpenObject(var pin) && pin.key().equals(written.key())
                         ? new OpenObject(written)
                         : descriptor);
+    }
+
+    /** What is open on a version that may no longer be its key's. Every linked file follows the function's own writes. */
+    List<OpenVersion> openVersions() {
+        List<OpenVersion> versions = new ArrayList<>();
+        open.forEach((number, descriptor) -> {
+            if (descriptor instanceof OpenObject(var pin)) {
+                versions.add(new OpenVersion(pin, other -> open.put(number, new OpenObject(other))));
+            }
+        });
+        environment
+                .inodes
+                .unlinked()
+                .forEach(inode -> inode.pinned().ifPresent(pin -> versions.add(new OpenVersion(pin, inode::setPin))));
+        return versions;
+    }
+
+    long savedBytes() {
+        return openVersions().stream()
+                .mapToLong(version -> version.pin().savedBytes())
+                .sum();
     }
 
     boolean mayWrite(Inode inode) {
@@ -179,8 +204,7 @@ final class Descriptors {
             case OpenFile file ->
                 wire.setFile(file.toWire().setInode(environment.inodes.indexOf(file.inode)))
                         .build();
-            case OpenObject(var pin) ->
-                wire.setObject(PinnedVersion.toWire(pin.read(0, 0))).build();
+            case OpenObject(var pin) -> wire.setObject(objectToWire(pin)).build();
 
             case Directory directory -> wire.setDirectory(directory.toWire()).build();
             case Stream stream -> streamToWire(stream);
@@ -191,9 +215,19 @@ final class Descriptors {
         return OpenDescriptor.newBuilder().setStream(STREAMS.indexOf(stream)).build();
     }
 
+    private static ObjectRange.Builder objectToWire(PinnedVersion pin) {
+        ObjectRange.Builder wire = PinnedVersion.toWire(pin.read(0, 0)).toBuilder();
+        pin.uncommitted().ifPresent(wire::setUncommitted);
+        return wire;
+    }
+
     private static OpenObject object(ObjectRange wire) {
         HostState.requireSound(wire.getObjectBytes() >= 0, "an open object");
-        return new OpenObject(new PinnedVersion(wire.getKey(), wire.getVersion(), wire.getObjectBytes()));
+        return new OpenObject(new PinnedVersion(
+                wire.getKey(),
+                wire.getVersion(),
+                wire.getObjectBytes(),
+                Optional.of(wire.getUncommitted()).filter(_ -> wire.hasUncommitted())));
     }
 
     private static Stream stream(int number) {

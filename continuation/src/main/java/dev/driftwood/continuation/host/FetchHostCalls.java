@@ -45,7 +45,8 @@ final class FetchHostCalls {
         requireAtMost(MAX_BODY_BYTES, body.byteSize(), "a body of bytes");
         Struct lengths = environment.memory.struct(call.u32(6), 2 * Integer.BYTES);
         environment.writeBehind.beforeSdkCall(_ -> true);
-        Optional<Effect.Read> object = objectOf(environment, call.i32(4));
+        Optional<PinnedVersion> sent = objectOf(environment, call.i32(4));
+        Optional<Effect.Read> object = sent.filter(PinnedVersion::needsStore).map(pin -> pin.read(0, pin.size()));
         List<HeaderPart> headers = head.stream()
                 .skip(2)
                 .gather(Gatherers.windowFixed(3))
@@ -58,7 +59,9 @@ final class FetchHostCalls {
                         head.get(0),
                         head.get(1),
                         headers,
-                        ByteString.copyFrom(body.asByteBuffer()),
+                        sent.filter(pin -> !pin.needsStore())
+                                .map(PinnedVersion::saved)
+                                .orElseGet(() -> ByteString.copyFrom(body.asByteBuffer())),
                         object,
                         call.i32(5) != 0));
         EffectAnswer.Reply reply = answer instanceof EffectAnswer.Declined(var code, var message)
@@ -73,7 +76,7 @@ final class FetchHostCalls {
         return reply.status();
     }
 
-    private static Optional<Effect.Read> objectOf(HostState environment, int descriptor) {
+    private static Optional<PinnedVersion> objectOf(HostState environment, int descriptor) {
         if (descriptor == NO_OBJECT) {
             return Optional.empty();
         }
@@ -83,7 +86,7 @@ final class FetchHostCalls {
                 .orElseThrow(() -> GuestMemory.misuse("an object that is not open"))
                 .pin();
         requireAtMost(MAX_OBJECT_BYTES, pin.size(), "an object that is sent");
-        return Optional.of(pin.read(0, pin.size())).filter(whole -> whole.length() > 0);
+        return Optional.of(pin).filter(_ -> pin.size() > 0);
     }
 
     private static void requireAtMost(int limit, long bytes, String what) {

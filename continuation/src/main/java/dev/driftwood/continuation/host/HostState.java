@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -46,6 +47,9 @@ public final class HostState {
     private final OutputBuffer stdout;
     private final OutputBuffer stderr;
 
+    /** Of the uncommitted versions that it has been paid to hold, until it is next restored. */
+    private long savedVersionBytes;
+
     /** Throws {@link IllegalArgumentException} for values that no run could have had. */
     public HostState(
             OwnedValues owned,
@@ -70,6 +74,8 @@ public final class HostState {
         this.joined = new OutputBuffer(reservation, owned.getJoined());
         this.inodes = new Inodes(this, owned.getInodesList());
         this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
+        savedVersionBytes = descriptors.savedBytes();
+        reservation.takeOnHeap(savedVersionBytes);
         this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
         this.lookUps = new ObjectNameLookUps(this, owned.getLookUpsList());
         this.namespace = new PathResolver(this, owned.getNamespace());
@@ -129,6 +135,7 @@ public final class HostState {
         return arguments.size()
                 + inodes.draftBytes()
                 + descriptors.bufferedBytes()
+                + savedVersionBytes
                 + stdout.size()
                 + stderr.size()
                 + joined.size();
@@ -213,9 +220,18 @@ public final class HostState {
         return new Outcome.Succeeded("", stderr.text());
     }
 
+    ByteString saveVersion(EffectAnswer.Bytes bytes) {
+        reservation.takeOnHeap(bytes.length());
+        savedVersionBytes += bytes.length();
+        var copy = new byte[(int) bytes.length()];
+        bytes.copyTo(MemorySegment.ofArray(copy));
+        return UnsafeByteOperations.unsafeWrap(copy);
+    }
+
     void beginStep(EffectAnswer.Resumed resumed) {
         entropy.renew(resumed.seed(), resumed.time());
         effects.beginStep();
+        readAhead.forget();
         stderr.free();
     }
 

@@ -45,6 +45,9 @@ final class Inode {
 
     private boolean growsByAppends;
 
+    /** Whether what is to be appended was written at an offset, and so may follow only the pinned version. */
+    private boolean continuesPin;
+
     Inode(InodeState state, MemoryReservation reservation) {
         scratchNumber = state.getScratchNumber();
         name = state.getName();
@@ -55,7 +58,14 @@ final class Inode {
         change = state.getChange();
         firstSize = state.getFirstSize();
         growsByAppends = state.getGrowsByAppends();
-        pin = state.getPinned() ? new PinnedVersion(name, state.getVersion(), state.getSize()) : null;
+        continuesPin = state.getContinuesPin();
+        pin = state.getPinned()
+                ? new PinnedVersion(
+                        name,
+                        state.getVersion(),
+                        state.getSize(),
+                        Optional.of(state.getUncommitted()).filter(_ -> state.hasUncommitted()))
+                : null;
         HostState.requireSound(
                 state.getSize() >= 0
                         && firstSize >= 0
@@ -78,9 +88,11 @@ final class Inode {
                 .setChange(change)
                 .setFirstSize(firstSize)
                 .setGrowsByAppends(growsByAppends)
+                .setContinuesPin(continuesPin)
                 .setDraft(draft.snapshot());
         if (pin != null) {
             state.setPinned(true).setVersion(pin.version()).setSize(pin.size());
+            pin.uncommitted().ifPresent(state::setUncommitted);
         }
         return state.build();
     }
@@ -116,6 +128,11 @@ final class Inode {
     /** For a file that is saved without being asked, which would otherwise cost its whole size each time. */
     void growByAppendsFromNowOn() {
         growsByAppends = true;
+    }
+
+    /** The version that it may yet read. */
+    Optional<PinnedVersion> pinned() {
+        return Optional.ofNullable(pin).filter(_ -> !isWhole());
     }
 
     long firstSize() {
@@ -160,6 +177,7 @@ final class Inode {
     void write(HostState environment, long offset, List<MemorySegment> pieces, long length) {
         if (growsByAppends && !isWhole() && offset == size(environment)) {
             append(environment, pieces, length);
+            continuesPin = true;
             return;
         }
         long end = offset + length;
@@ -244,12 +262,12 @@ final class Inode {
     /** The effect that saves it. It shares its bytes with the draft. It is blind if nothing will be pinned to its result. */
     Effect.Mutation mutation(boolean isBlind, boolean keepsReplaced, Optional<String> movedFrom) {
         assert change != Change.NONE : name + " has nothing to save";
-        if (change == Change.APPENDED) {
-            return new Effect.Append(name, draft.snapshot(), isBlind);
-        }
-        Condition condition = change == Change.REPLACED
+        Condition condition = change == Change.REPLACED || (change == Change.APPENDED && !continuesPin)
                 ? new Condition.Always()
                 : Objects.requireNonNullElse(pin, PinnedVersion.none(name)).isCurrent();
+        if (change == Change.APPENDED) {
+            return new Effect.Append(name, draft.snapshot(), isBlind, condition);
+        }
         Optional<String> continues = change == Change.EDITED ? Optional.of(name) : movedFrom;
         return new Effect.Write(
                 name, draft.snapshot(), condition, Optional.empty(), isBlind, keepsReplaced, continues, Map.of());
@@ -271,10 +289,11 @@ final class Inode {
     void forgetChanges() {
         draft.free();
         change = Change.NONE;
+        continuesPin = false;
         pin = null;
     }
 
-    private void setPin(PinnedVersion known) {
+    void setPin(PinnedVersion known) {
         if (isAppendingBlindly()) {
             firstSize = known.size();
         }
@@ -310,7 +329,7 @@ final class Inode {
         environment.inodes.requireRoom(this, Math.max(storedBytes + draft.size(), leastSize));
         if (storedBytes > 0) {
             environment.writeBehind.beforeRead();
-            EffectAnswer.Bytes stored = environment.effects.read(base.read(0, storedBytes));
+            EffectAnswer.Bytes stored = base.fetch(environment.effects, 0, storedBytes);
             draft.write(storedBytes, draft.snapshot());
             draft.write(0, stored);
         }

@@ -103,6 +103,10 @@ final class Inodes {
                 .orElse(null);
     }
 
+    List<Inode> unlinked() {
+        return all.stream().filter(inode -> !inode.isLinked).toList();
+    }
+
     boolean hasUnlinkedAt(String key) {
         return all.stream().anyMatch(inode -> !inode.isLinked && inode.name.equals(key));
     }

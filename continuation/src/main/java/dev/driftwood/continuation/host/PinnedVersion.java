@@ -1,11 +1,62 @@
 package dev.driftwood.continuation.host;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.ObjectRange;
+import dev.driftwood.continuation.wire.UncommittedVersion;
+import java.util.Optional;
 
-/** The version of an object that a descriptor reads. */
-record PinnedVersion(String key, long version, long size) {
+/**
+ * The version of an object that a descriptor reads.
+ *
+ * @param uncommitted is set if the store never had it, so that its number must not be used to ask for it
+ */
+record PinnedVersion(String key, long version, long size, Optional<UncommittedVersion> uncommitted) {
+    PinnedVersion {
+        HostState.requireSound(
+                uncommitted.filter(UncommittedVersion::hasBytes).stream()
+                        .allMatch(saved -> saved.getBytes().size() == size),
+                "a saved version");
+    }
+
+    PinnedVersion(String key, long version, long size) {
+        this(key, version, size, Optional.empty());
+    }
+
+    PinnedVersion with(UncommittedVersion saved) {
+        return new PinnedVersion(key, version, size, Optional.of(saved));
+    }
+
+    /** Whether reading it would ask the store. */
+    boolean needsStore() {
+        return size > 0 && uncommitted.isEmpty();
+    }
+
+    long savedBytes() {
+        return uncommitted.map(saved -> saved.getBytes().size()).orElse(0);
+    }
+
+    /** The bytes, fewer only at the end. The range must not be empty. */
+    EffectAnswer.Bytes fetch(EffectSuspender effects, long offset, long length) {
+        return uncommitted.isEmpty()
+                ? effects.read(read(offset, length))
+                : EffectAnswer.Bytes.of(saved().substring((int) offset, (int) offset + available(offset, length)));
+    }
+
+    /** All of a version that is uncommitted. */
+    ByteString saved() {
+        return uncommitted
+                .filter(UncommittedVersion::hasBytes)
+                .map(UncommittedVersion::getBytes)
+                .orElseThrow(() -> new Failure(
+                        Failed.REJECTED,
+                        "it wrote and removed " + key + " before a checkpoint, and that was too large to save"));
+    }
+
     /** For a file that does not exist yet, or whose old contents do not matter. */
     static PinnedVersion none(String key) {
         return new PinnedVersion(key, 0, 0);

@@ -66,6 +66,8 @@ final class ReadAhead {
         int length = pin.available(offset, wanted);
         if (length == 0) {
             return new Bytes(MemorySegment.NULL);
+        } else if (!pin.needsStore()) {
+            return pin.fetch(effects, offset, length);
         }
         Window window = windowOn(pin);
         if (window != null && window.holds(offset, length)) {
@@ -84,6 +86,12 @@ final class ReadAhead {
         windows.remove(window);
         windows.add(window);
         return new Bytes(window.bytes.asSlice(offset - window.covers.offset(), length));
+    }
+
+    /** A window may be on a version that was never committed, and whose number the next step gets again. */
+    void forget() {
+        windows.forEach(window -> reservation.giveBack(window.reservedBytes));
+        windows.clear();
     }
 
     List<ObjectRange> toWire() {

@@ -151,8 +151,12 @@ final class SdkCalls {
         OpenObject object = toRead(environment, call);
         Effect.Read read = object.pin().read(offset(call), pages.byteSize());
         if (read.length() > 0) {
-            environment.effects.read(read).copyTo(pages);
-            environment.views.map(address, read);
+            object.pin()
+                    .fetch(environment.effects, read.offset(), read.length())
+                    .copyTo(pages);
+            if (object.pin().needsStore()) {
+                environment.views.map(address, read);
+            }
         }
         return read.length();
     }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -130,7 +131,10 @@ public final class LocalRunner {
                     case Effect.Fork fork -> runInTurn(fork, yielded.rest());
                     case Effect.OpenRendition open when open.function().isEmpty() -> render(open);
                     case Effect.Checkpoint checkpoint
-                    when workflow != null && depth == 0 -> commitAndWait(workflow, checkpoint);
+                    when workflow != null && depth == 0 -> {
+                        Optional<EffectAnswer> obstacle = transaction.obstacleTo(checkpoint, yielded.rest());
+                        yield obstacle.isPresent() ? obstacle.get() : commitAndWait(workflow, checkpoint);
+                    }
                     case Effect other -> transaction.answer(other);
                 };
                 step = yielded.rest().resume(answer);

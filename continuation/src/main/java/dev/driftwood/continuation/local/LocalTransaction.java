@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.local;
 
+import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
@@ -36,6 +37,17 @@ public final class LocalTransaction {
             case Effect.OpenRendition _ -> EffectAnswer.Declined.because("only a cluster has other functions");
             case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");
         };
+    }
+
+    /** The answer to a checkpoint that cannot be made yet. */
+    public Optional<EffectAnswer> obstacleTo(Effect.Checkpoint checkpoint, Continuation rest) {
+        return overlay.firstUncommitted(checkpoint.open()).stream()
+                .<EffectAnswer>mapToObj(index -> new EffectAnswer.Uncommitted(
+                        index,
+                        Optional.of(checkpoint.open().get(index))
+                                .filter(_ -> checkpoint.hasRoomFor(index, rest))
+                                .map(this::read)))
+                .findAny();
     }
 
     /** Returns false, having written nothing, if the function has to be run again. */

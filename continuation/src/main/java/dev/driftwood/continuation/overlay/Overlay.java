@@ -15,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -117,6 +119,21 @@ public final class Overlay {
                 && reads.latest(read.key())
                         .filter(base -> read.version() >= base.getNextVersion())
                         .isPresent();
+    }
+
+    /** The index of the first of these reads whose version the run has written, and that no commit of it would store. */
+    public OptionalInt firstUncommitted(List<Effect.Read> versions) {
+        return IntStream.range(0, versions.size())
+                .filter(index -> {
+                    Effect.Read read = versions.get(index);
+                    PendingKeyWrite draft = draftOf(read.key());
+                    return covers(read)
+                            && (draft.isDeleted()
+                                    || read.version()
+                                            < draft.version(
+                                                    reads.latest(read.key()).orElseThrow()));
+                })
+                .findFirst();
     }
 
     /** The parts of a read, in order. */

@@ -140,7 +140,7 @@ final class PausedContinuation implements Continuation {
             case EffectAnswer.Task task ->
                 effect instanceof Effect.Fork(int tasks) && task.index() >= 0 && task.index() < tasks;
             case EffectAnswer.Joined(var ended) -> effect instanceof Effect.Fork(int tasks) && ended.size() <= tasks;
-            case EffectAnswer.Saved _ -> effect instanceof Effect.Checkpoint;
+            case EffectAnswer.Saved _, EffectAnswer.Uncommitted _ -> effect instanceof Effect.Checkpoint;
             case EffectAnswer.Resumed resumed ->
                 effect instanceof Effect.Checkpoint checkpoint
                         && (resumed.isCancelled()
@@ -148,8 +148,7 @@ final class PausedContinuation implements Continuation {
                                         == checkpoint.arguments().size());
             case EffectAnswer.Written _ -> effect instanceof Effect.Mutation;
             case EffectAnswer.ConditionFailed _ ->
-                effect instanceof Effect.Delete
-                        || (effect instanceof Effect.Write write && !(write.condition() instanceof Condition.Always));
+                effect instanceof Effect.Mutation change && !(change.condition() instanceof Condition.Always);
         };
     }
 }

@@ -97,11 +97,11 @@ class CheckpointTest {
         });
     }
 
-    private static Resumed resumed(Resumed.Result... results) {
+    static Resumed resumed(Resumed.Result... results) {
         return new Resumed(Instant.EPOCH, RandomSeed.random(), false, List.of(results));
     }
 
-    private static Continuation restore(LoadedFunction function, byte[] saved) {
+    static Continuation restore(LoadedFunction function, byte[] saved) {
         try {
             return ((Step.Yielded) function.restore(MemorySegment.ofArray(saved), RunSupervisor.UNBOUNDED)).rest();
         } catch (InvalidContinuationException e) {

@@ -7,6 +7,7 @@ import dev.driftwood.invocation.trigger.Trigger;
 import dev.driftwood.invocation.trigger.TriggerBacklogs;
 import dev.driftwood.invocation.trigger.TriggerBacklogs.Totals;
 import dev.driftwood.invocation.trigger.TriggerService.Obstacle;
+import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.wire.Backlog;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
@@ -143,7 +144,9 @@ final class TriggerReplies {
             Json.Problem error,
             @Nullable String invocation,
             List<String> writes,
-            int unlistedWrites) {
+            int unlistedWrites,
+            @Nullable Integer committedSteps,
+            boolean wouldRepeatWrites) {
         static Failure of(Event event, String callersPrefix) {
             DeliveryFailure failure = event.getFailure();
             String id = failure.getDelivery();
@@ -155,7 +158,9 @@ final class TriggerReplies {
                     new Json.Problem(failure.getCode(), failure.getMessage()),
                     !id.isEmpty() && id.startsWith(callersPrefix) ? id.substring(callersPrefix.length()) : null,
                     failure.getWritesList(),
-                    failure.getUnlistedWrites());
+                    failure.getUnlistedWrites(),
+                    failure.hasCommittedSteps() ? failure.getCommittedSteps() : null,
+                    failure.getWouldRepeatWrites() || failure.getCode().equals(Outbox.WRITES_LOST));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Workflow;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowReport;
+import dev.driftwood.invocation.workflow.WorkflowRun;
 import dev.driftwood.invocation.workflow.Workflows;
 import java.time.Instant;
 import java.util.Locale;
@@ -17,9 +18,11 @@ record WorkflowBody(
         String function,
         long functionVersion,
         String state,
+        String run,
         int steps,
         int children,
         int childrenEnded,
+        int childrenFailed,
         boolean cancelling,
         @Nullable String wakes,
         @Nullable String result,
@@ -43,9 +46,11 @@ record WorkflowBody(
                 start.getCode().getFunction(),
                 start.getCode().getVersion(),
                 nameOf(state),
+                WorkflowRun.of(report).toString(),
                 root.getSteps(),
                 workflow.getChildren(),
                 workflow.getChildrenEnded(),
+                workflow.getChildrenFailed(),
                 workflow.getIsCancelled() && state == Workflows.State.RUNNING,
                 root.getPhase() == WorkflowMember.Phase.READY && root.getIsSleeping() ? time : null,
                 state == Workflows.State.SUCCEEDED ? ending.getResult() : null,

@@ -17,6 +17,7 @@ import dev.driftwood.invocation.failure.FailureSearch;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.IndexedFailure;
 import dev.driftwood.invocation.wire.WorkflowReport;
+import dev.driftwood.invocation.workflow.WorkflowRun;
 import dev.driftwood.invocation.workflow.WorkflowService;
 import dev.driftwood.invocation.workflow.Workflows;
 import dev.driftwood.store.object.StoreException;
@@ -47,6 +48,7 @@ public record WorkflowEndpoints(
 
     public List<Endpoint> endpoints() {
         String one = "/v1/workflows/{id}";
+        AcceptedInputs run = AcceptedInputs.NONE.withParameters("run");
         return List.of(
                 Endpoint.of("start_workflow", "POST", "/v1/functions/{name}/workflows", this::start)
                         .accepting(AcceptedInputs.NONE
@@ -59,8 +61,8 @@ public record WorkflowEndpoints(
                                 "state", "function", "since", "limit", "from", "wait"))
                         .openTo(Audience.ANY_KEY),
                 forAnyKey("find_workflow", "GET", one, call -> reply(200, call, find(call))),
-                forAnyKey("cancel_workflow", "DELETE", one, this::cancel),
-                forAnyKey("retry_workflow", "POST", one + "/retry", this::retry));
+                forAnyKey("cancel_workflow", "DELETE", one, this::cancel).accepting(run),
+                forAnyKey("retry_workflow", "POST", one + "/retry", this::retry).accepting(run));
     }
 
     private static Endpoint forAnyKey(String operation, String method, String path, Endpoint.Action action) {
@@ -133,7 +135,15 @@ public record WorkflowEndpoints(
     }
 
     private Response cancel(Endpoint.Call call) throws RequestFailure {
-        WorkflowReport report = existing(service.workflows().cancel(find(call)));
+        WorkflowReport found = find(call);
+        WorkflowRun run = namedRun(call, found);
+        WorkflowReport report = run.isSameAs(WorkflowRun.of(found))
+                ? existing(service.workflows().cancel(found))
+                : found;
+        if (!run.isSameAs(WorkflowRun.of(report))) {
+            throw ErrorCode.IDEMPOTENCY_CONFLICT.because(
+                    "It has been retried or started anew since, so it was not cancelled. Look at it again.");
+        }
         Deadline deadline = Deadline.after(service.workflows().clock(), WAIT_FOR_CANCEL);
         while (Workflows.stateOf(report) == Workflows.State.RUNNING && deadline.pause(ASK_INTERVAL)) {
             report = find(call);
@@ -143,13 +153,35 @@ public record WorkflowEndpoints(
 
     private Response retry(Endpoint.Call call) throws RequestFailure {
         WorkflowReport found = find(call);
-        if (!Workflows.mayRetry(found)) {
+        WorkflowRun run = namedRun(call, found);
+        if (run.hasEnded() && run.precedes(WorkflowRun.of(found))) {
+            // That failure has been retried, perhaps by an earlier send of this request.
+            return reply(202, call, found);
+        } else if (!run.equals(WorkflowRun.of(found))) {
+            throw ErrorCode.NOT_RESUMABLE.because(
+                    "The run that this names is not the one that failed. Look at it again.");
+        } else if (!Workflows.mayRetry(found)) {
             throw ErrorCode.NOT_RESUMABLE.because(
                     Workflows.stateOf(found) == Workflows.State.FAILED
-                            ? "It has passed a limit, or lost writes in a revival. Start a new workflow."
+                            ? "It has passed a limit, lost writes in a revival, or left its event to another. Start a new workflow."
                             : "Only a workflow that has failed can be retried.");
         }
-        return reply(202, call, existing(service.workflows().retry(found)));
+        WorkflowReport resumed = existing(service.workflows().retry(found));
+        if (!run.precedes(WorkflowRun.of(resumed))) {
+            throw ErrorCode.NOT_RESUMABLE.because("Its trigger is acting on its object. Retry it once that has ended.");
+        }
+        return reply(202, call, resumed);
+    }
+
+    /** A request that names none is for the present one. */
+    private static WorkflowRun namedRun(Endpoint.Call call, WorkflowReport found) throws RequestFailure {
+        return call.request()
+                .target()
+                .parameter("run")
+                .map(WorkflowRun::parse)
+                .orElseGet(() -> Optional.of(WorkflowRun.of(found)))
+                .orElseThrow(() -> ErrorCode.INVALID_ARGUMENT.because(
+                        "'run' is the field of that name in the workflow's record."));
     }
 
     /** The index knows no states, so a page may be short, or empty, and still have a next. */

@@ -254,6 +254,8 @@ paths:
     delete:
       operationId: cancel_workflow
       summary: Cancel a workflow, and wait up to 5 s for its end
+      parameters:
+        - {name: run, in: query, description: "From its record. The request then does nothing to a later run, so it is safe to resend", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Workflow", description: It has ended}
         "202": {$ref: "#/components/responses/Workflow", description: Its last steps are still to end}
@@ -264,6 +266,7 @@ paths:
       operationId: retry_workflow
       summary: Resume a failed workflow from its last checkpoint
       parameters:
+        - {name: run, in: query, description: "From its record. The request then does nothing to a later run, so it is safe to resend", schema: {type: string}}
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
         "202": {$ref: "#/components/responses/Workflow"}
@@ -1623,7 +1626,7 @@ components:
     Workflow:
       type: object
       additionalProperties: false
-      required: [id, function, function_version, state, steps, children, children_ended, cancelling, wakes, result, error, log, cpu_micros, arguments, started, ended, access_key]
+      required: [id, function, function_version, state, run, steps, children, children_ended, children_failed, cancelling, wakes, result, error, log, cpu_micros, arguments, started, ended, access_key]
       properties:
         id: {type: string}
         function: {type: string}
@@ -1632,6 +1635,8 @@ components:
         steps: {type: integer, description: How many of its own steps have been committed}
         children: {type: integer, description: "How many it has called, with their own"}
         children_ended: {type: integer}
+        children_failed: {type: integer, description: "Of those that have ended, with those that were cancelled"}
+        run: {type: string, description: "Names its present run, for a cancel or a retry"}
         cancelling: {type: boolean}
         wakes: {type: [string, "null"], description: When its sleep ends}
         result: {type: [string, "null"], description: What it printed in all of its steps}
@@ -1712,7 +1717,7 @@ components:
     TriggerFailure:
       type: object
       additionalProperties: false
-      required: [object, version, event, written, error, invocation, writes, unlisted_writes]
+      required: [object, version, event, written, error, invocation, writes, unlisted_writes, committed_steps, would_repeat_writes]
       properties:
         event: {enum: [write, delete]}
         object: {type: string}
@@ -1722,6 +1727,8 @@ components:
         invocation: {type: [string, "null"], description: "Its id, or null if the function was not invoked"}
         writes: {type: array, items: {type: string}, description: "Empty, unless it failed under format V37. Then the object of each write that it had made, as far as they fit in 96 KiB"}
         unlisted_writes: {type: integer, description: "How many did not fit. The invocation's record has them all"}
+        committed_steps: {type: [integer, "null"], description: "Of its workflow, whose writes stay and are not listed. Null if an earlier release did not count them"}
+        would_repeat_writes: {type: boolean, description: "A retry passes over it, unless it has `writes_lost`"}
     Invocation:
       type: object
       additionalProperties: false

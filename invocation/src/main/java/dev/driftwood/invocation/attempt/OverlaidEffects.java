@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -122,7 +123,10 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
                 return of.store.lookUp(key);
             }
             AttemptLocks turns = of.attempt.turns();
-            Optional<StoredKey> inLine = effect instanceof Effect.Append append && !append.isBlind() && turns.isFree()
+            Optional<StoredKey> inLine = effect instanceof Effect.Append append
+                            && !append.isBlind()
+                            && append.condition() instanceof Condition.Always
+                            && turns.isFree()
                     ? of.joinLine(append)
                     : Optional.empty();
             return inLine.orElseGet(() -> turns.lookUp(key, effect, of.store));

@@ -329,6 +329,8 @@ record RunTransaction(
     static Ending failed(Ending ending, String code, String message, boolean isFunctionsFault) {
         return ending.toBuilder()
                 .clearResult()
+                .clearWait()
+                .clearAfterCommit()
                 .setFault(Fault.newBuilder().setCode(code).setMessage(message).setOfFunction(isFunctionsFault))
                 .build();
     }

@@ -133,7 +133,11 @@ public class TriggerDeliveries implements LedgerHooks {
     public void fail(Entry ended) {
         if (ended.getRequest().hasOrigin()) {
             Origin origin = ended.getRequest().getOrigin();
-            Outbox.beside(homes).fail(origin.getSubscription(), origin.getSerial(), failureOf(ended));
+            Outbox.beside(homes)
+                    .fail(
+                            origin.getSubscription(),
+                            origin.getSerial(),
+                            failureOf(ended).build());
         }
     }
 
@@ -152,7 +156,9 @@ public class TriggerDeliveries implements LedgerHooks {
                             .filter(cause -> cause != origin.getSubscription())
                             .toList())
                     .build();
-            Outbox.beside(homes).failAfterAll(origin.getSubscription(), event, failureOf(amended));
+            Outbox.beside(homes)
+                    .failAfterAll(
+                            origin.getSubscription(), event, failureOf(amended).build());
         }
     }
 
@@ -160,12 +166,15 @@ public class TriggerDeliveries implements LedgerHooks {
         return !ended.getEnding().hasFault() || RevivalLedger.hasAllItsWrites(ended);
     }
 
-    private static DeliveryFailure failureOf(Entry ended) {
+    public DeliveryFailure.Builder failureOf(Entry ended) {
         Fault fault = ended.getEnding().getFault();
         DeliveryFailure.Builder failure = DeliveryFailure.newBuilder()
                 .setCode(shortened(fault.getCode()))
                 .setMessage(shortened(fault.getMessage()))
                 .setDelivery(ended.getRequest().getId());
+        if (!homes.isCommandFromV51OrEarlier()) {
+            failure.setCommittedSteps(0);
+        }
         int bytes = 0;
         for (AppliedWrite write : ended.getWritesList()) {
             bytes += CodedOutputStream.computeStringSize(DeliveryFailure.WRITES_FIELD_NUMBER, write.getKey());
@@ -173,8 +182,7 @@ public class TriggerDeliveries implements LedgerHooks {
                 failure.addWrites(write.getKey());
             }
         }
-        return failure.setUnlistedWrites(ended.getWritesCount() - failure.getWritesCount())
-                .build();
+        return failure.setUnlistedWrites(ended.getWritesCount() - failure.getWritesCount());
     }
 
     private static String shortened(String text) {

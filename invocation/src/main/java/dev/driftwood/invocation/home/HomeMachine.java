@@ -6,6 +6,7 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.ModulesInUse;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
@@ -94,11 +95,12 @@ public class HomeMachine implements ReplicatedMachine, ObjectWritingMachine {
 
     @Override
     public Optional<ByteString> accountOf(ByteString command) {
-        String account = LedgerTable.parse(Command.parser(), command)
-                .getAccept()
-                .getRequest()
-                .getAccount();
-        return account.isEmpty() ? Optional.empty() : Optional.of(LedgerTable.accountKey(account));
+        Request request =
+                LedgerTable.parse(Command.parser(), command).getAccept().getRequest();
+        // A cancel is how a key makes room.
+        return request.getAccount().isEmpty() || request.getStep().getIsCancelled()
+                ? Optional.empty()
+                : Optional.of(LedgerTable.accountKey(request.getAccount()));
     }
 
     static ByteString queryFor(String id, int mostBytes) {

@@ -375,7 +375,7 @@ public class LedgerTable {
         return Messages.parseInPlace(parser, bytes);
     }
 
-    static ByteString accountKey(String account) {
+    public static ByteString accountKey(String account) {
         return ByteString.copyFromUtf8("a" + account);
     }
 

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.RenditionPiece;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.store.object.StoreException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -71,10 +72,16 @@ public final class OpenedRenditions implements RenditionSource {
             while (into.hasRemaining() && rendition.etag().equals(order.getEtag())) {
                 rendition.read(end - into.remaining(), end).copyTo(into);
             }
-            return !into.hasRemaining();
-        } catch (RenditionException _) {
-            return false;
+            if (!into.hasRemaining()) {
+                return true;
+            }
+        } catch (RenditionException e) {
+            if (e.reason() == RenditionException.Reason.UNAVAILABLE
+                    || e.reason() == RenditionException.Reason.NO_ROOM) {
+                return false;
+            }
         }
+        throw new StoreException.VersionGone("the rendition of " + key.source() + " that was opened");
     }
 
     private RenditionPieces pieces() {

@@ -6,6 +6,7 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.object.StoreException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,10 @@ public interface RenditionSource {
     /** @param opener whose key pays for the record of a computation */
     Opening open(RenditionOrder order, Request opener);
 
-    /** Fills the buffer, unless the rendition is unavailable or cannot be computed again as it was. Returns whether it did. */
+    /**
+     * Fills the buffer, unless the rendition is unavailable. Returns whether it did.
+     *
+     * @throws StoreException.VersionGone if it cannot be computed again as it was
+     */
     boolean read(RenditionKey key, Request opener, long offset, ByteBuffer into);
 }

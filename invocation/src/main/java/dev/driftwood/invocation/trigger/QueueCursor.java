@@ -68,7 +68,7 @@ final class QueueCursor {
                 .filter(range::contains)
                 .toList();
         long parked = outbox.count(subscription, Stage.PARKED);
-        if (running.size() >= MAX_RUNNING || parked >= MAX_PARKED) {
+        if (running.size() >= MAX_RUNNING || outbox.countParkedInMemory(subscription) >= MAX_PARKED) {
             return Optional.empty();
         }
         Predicate<KeyHash> isBegun =

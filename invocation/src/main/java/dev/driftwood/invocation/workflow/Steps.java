@@ -27,9 +27,10 @@ public final class Steps {
                 step.getWorkflow(), isStart(step) ? InvocationIds.START : memberOf(step) + "." + step.getTurn());
     }
 
-    /** Within its workflow's id, this names what a step is to do. A step that repeats a failed one has the same. */
+    /** Within its workflow's id, this names what a step is to do. A step that repeats a failed one has the same, unless a cancel came between. */
     public static String workOf(Request step) {
-        return memberOf(of(step)) + "." + step.getStep().getCheckpoints();
+        return memberOf(of(step)) + "." + step.getStep().getCheckpoints()
+                + (step.getStep().getIsCancelled() ? ".cancelled" : "");
     }
 
     /** The step that the request is, with its instance. */
@@ -55,6 +56,26 @@ public final class Steps {
                 .setTurn(member.getTurn())
                 .setCheckpoints(member.getCheckpoints())
                 .setIsCancelled(workflow.getIsCancelled())
+                .build();
+    }
+
+    /** The same as a request, with all that the {@link StepSender} needs. */
+    static Request requestOf(WorkflowTable rows, Workflow workflow, WorkflowMember member) {
+        Request start = workflow.getRequest();
+        WorkflowStep.Builder step = next(workflow, member).toBuilder();
+        if (start.hasOrigin()) {
+            step.setOrigin(start.getOrigin());
+        }
+        return Request.newBuilder()
+                .setId(idOf(step.build()))
+                .setCode(rows.codeOf(member))
+                .setArguments(
+                        member.getCheckpoints() == 0
+                                ? member.getArguments()
+                                : ChildResultsCodec.join(rows.childrenOf(member)))
+                .setAccount(start.getAccount())
+                .setIsBackground(start.getIsBackground())
+                .setStep(step)
                 .build();
     }
 

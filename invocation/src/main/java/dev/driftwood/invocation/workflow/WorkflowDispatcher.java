@@ -6,10 +6,10 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Workflow;
 import dev.driftwood.invocation.wire.WorkflowCommand;
-import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.invocation.workflow.WorkflowTable.MemberId;
+import dev.driftwood.invocation.workflow.WorkflowTable.Queue;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
@@ -21,27 +21,29 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sends the steps that are due in the shards that this node leads, the earliest first, and forgets workflows that ended long ago. It
- * reads only the rows that are due, so those that wait cost it nothing. All its state is soft. Thread-safe.
+ * reads only the rows that are due, so those that wait cost it nothing. A step that cannot be sent is put off to a queue of its own,
+ * which is gone through in turn and never takes all the places. All its state is soft. Thread-safe.
  */
 public final class WorkflowDispatcher {
     private static final Logger log = LoggerFactory.getLogger(WorkflowDispatcher.class);
 
     private static final int MAX_ROWS_SEARCHED = 4096;
+    private static final Duration CLOCK_INTERVAL = Duration.ofMillis(500);
 
     /** What has been tried is passed over for a while, so that it holds up nothing behind it. */
     private enum Progress {
@@ -57,7 +59,28 @@ public final class WorkflowDispatcher {
         }
     }
 
-    private record Chore(Object key, Supplier<Progress> work) {}
+    private enum Kind {
+        STEP,
+        SWEEP,
+        FORGET,
+        DROP_STRAYS,
+        ADVANCE
+    }
+
+    /** Names a chore, in whichever queue it was found. */
+    private record Key(Kind kind, Object subject) {
+        static Key of(Kind kind, MemberId id) {
+            return new Key(kind, new MemberId(id.workflow(), id.number(), id.turn(), 0));
+        }
+    }
+
+    private record Chore(Key key, boolean wasPutOff, Supplier<Progress> work) {}
+
+    /** What it remembers of a shard while it leads it. */
+    private final class Watch {
+        final WorkflowClock clock = new WorkflowClock(workflows.clock(), retention);
+        Optional<MemberId> lastPutOff = Optional.empty();
+    }
 
     private final Workflows workflows;
     private final StepSender sender;
@@ -65,9 +88,11 @@ public final class WorkflowDispatcher {
     private final Duration retention;
     private final int maxAtOnce;
     private final Executor tasks;
-    private final Set<Object> inHand = new HashSet<>();
-    private final Map<Object, Deadline> passedOver = new HashMap<>();
+    private final Map<Key, Chore> inHand = new HashMap<>();
+    private final Map<Key, Deadline> passedOver = new HashMap<>();
+    private final Map<GroupId, Watch> watches = new HashMap<>();
     private List<Replica> led = new ArrayList<>();
+    private Deadline nextLookAtClocks;
 
     /** @param retention how long a workflow is kept after its end */
     public WorkflowDispatcher(
@@ -83,6 +108,7 @@ public final class WorkflowDispatcher {
         this.retention = retention;
         this.maxAtOnce = maxAtOnce;
         this.tasks = tasks;
+        nextLookAtClocks = Deadline.after(workflows.clock(), Duration.ZERO);
     }
 
     /** Call it a few times a second, with the shards that this node believes it leads. It never waits. */
@@ -91,7 +117,12 @@ public final class WorkflowDispatcher {
         inTurn.retainAll(new HashSet<>(leading));
         leading.stream().filter(Predicate.not(new HashSet<>(inTurn)::contains)).forEach(inTurn::add);
         led = inTurn;
+        watches.keySet().retainAll(leading.stream().map(Replica::group).collect(Collectors.toSet()));
         passedOver.values().removeIf(Deadline::hasPassed);
+        if (nextLookAtClocks.hasPassed()) {
+            nextLookAtClocks = Deadline.after(workflows.clock(), CLOCK_INTERVAL);
+            leading.forEach(shard -> dispatch(shard, this::findAdvance));
+        }
         dispatchAll();
     }
 
@@ -99,79 +130,159 @@ public final class WorkflowDispatcher {
     private void dispatchAll() {
         for (int turns = led.size(); turns > 0 && inHand.size() < maxAtOnce; turns--) {
             led.add(led.removeFirst());
-            dispatch(led.getLast());
+            dispatch(led.getLast(), this::findSteps);
         }
     }
 
-    private void dispatch(Replica shard) {
+    /** One state of a shard, and the chores that have been found in it. */
+    private record Search(WorkflowTable rows, HashRange range, GroupId shard, Watch watch, Map<Key, Chore> found) {}
+
+    private void dispatch(Replica shard, Consumer<Search> finder) {
         try {
-            List<Chore> chores = shard.read(
-                    WorkflowMachine.ID, (view, context) -> choresIn(new WorkflowTable(view), context.range(), shard));
-            chores.forEach(chore -> inHand.add(chore.key()));
-            chores.forEach(chore -> tasks.execute(() -> run(chore, shard)));
+            Watch watch = watches.computeIfAbsent(shard.group(), _ -> new Watch());
+            Map<Key, Chore> chores = shard.read(WorkflowMachine.ID, (view, context) -> {
+                var search = new Search(
+                        new WorkflowTable(view), context.range(), shard.group(), watch, new LinkedHashMap<>());
+                finder.accept(search);
+                return search.found();
+            });
+            inHand.putAll(chores);
+            chores.values().forEach(chore -> tasks.execute(() -> run(chore, shard)));
         } catch (NotApplied _) {
             // The replica has just closed.
         }
     }
 
-    private List<Chore> choresIn(WorkflowTable rows, HashRange range, Replica shard) {
-        long now = workflows.wallClock().millis();
-        Predicate<MemberId> isOpen = id -> isFree(id) && range.contains(InvocationIds.homeOf(id.workflow()));
-        List<Chore> chores = new ArrayList<>();
+    /** It needs no place, so that no backlog of steps stops a shard's clock. */
+    private void findAdvance(Search search) {
+        search.watch()
+                .clock
+                .nextStep(search.rows())
+                .ifPresent(step -> addForShard(
+                        search, Kind.ADVANCE, WorkflowCommand.newBuilder().setAdvance(step)));
+    }
+
+    private void addForShard(Search search, Kind kind, WorkflowCommand.Builder command) {
+        GroupId shard = search.shard();
+        add(search, new Chore(new Key(kind, shard), false, () -> {
+            var _ = workflows.propose(shard, command);
+            return Progress.DONE;
+        }));
+    }
+
+    private void findOldest(Search search) {
+        WorkflowTable rows = search.rows();
+        long before = search.watch().clock.forgetsBefore(rows);
+        if (before > 0) {
+            Stream<MemberId> expired =
+                    Stream.concat(rows.dueIn(Queue.ENDED_IN_V51, Long.MAX_VALUE), rows.dueIn(Queue.ENDED, before));
+            for (MemberId id : open(search, Kind.FORGET, expired.limit(1), 1)) {
+                WorkflowStep root = nextOf(rows, id);
+                add(search, new Chore(Key.of(Kind.FORGET, id), false, () -> forget(root)));
+            }
+        }
+    }
+
+    /** Those that were put off are sure of a quarter of the places, and leave another quarter to the rest. */
+    private void findSteps(Search search) {
+        WorkflowTable rows = search.rows();
         if (rows.hasStrays()) {
-
-            Stream.of(shard.group())
-                    .filter(this::isFree)
-                    .forEach(group -> chores.add(new Chore(group, () -> dropStrays(group))));
+            addForShard(search, Kind.DROP_STRAYS, WorkflowCommand.newBuilder().setDropStrays(true));
         }
-        rows.dueIn(WorkflowTable.Queue.ENDED, now - retention.toMillis())
-                .limit(1)
-                .filter(isOpen)
-                .forEach(id -> {
-                    WorkflowStep root = Steps.next(
-                            rows.workflow(id.workflow()).orElseThrow(),
-                            rows.member(id.workflow(), 0).orElseThrow());
-                    chores.add(new Chore(id, () -> forget(root)));
-                });
-        int room = Math.max(0, maxAtOnce - inHand.size());
-        UnaryOperator<Stream<MemberId>> first =
-                due -> due.limit(MAX_ROWS_SEARCHED).filter(isOpen).limit(room);
+        findOldest(search);
+        int quarter = Math.ceilDiv(maxAtOnce, 4);
+        for (MemberId id :
+                open(search, Kind.SWEEP, rows.dueIn(Queue.SWEEPING, Long.MAX_VALUE), Math.min(quarter, room(search)))) {
+            WorkflowStep member = nextOf(rows, id);
+            add(
+                    search,
+                    new Chore(
+                            Key.of(Kind.SWEEP, id),
+                            false,
+                            () -> propose(member, WorkflowCommand.newBuilder().setSweep(true))));
+        }
+        findPutOff(search, quarter);
         // Only a sleep waits for a clock, so one that is wrong holds up nothing else.
-        Stream.concat(
-                        first.apply(rows.dueIn(WorkflowTable.Queue.SLEEPING, now)),
-                        first.apply(rows.dueIn(WorkflowTable.Queue.READY, Long.MAX_VALUE)))
+        Stream.of(
+                        rows.dueIn(Queue.OVERSLEEPING, rows.clock()),
+                        rows.dueIn(Queue.SLEEPING, workflows.wallClock().millis()),
+                        rows.dueIn(Queue.READY, Long.MAX_VALUE))
+                .flatMap(due -> open(search, Kind.STEP, due, room(search)).stream())
                 .sorted(Comparator.comparingLong(MemberId::millis))
-                .limit(room)
-                .forEach(id -> {
-                    Request step = stepOf(rows, id);
-                    chores.add(new Chore(id, () -> send(step)));
-                });
-        return chores;
+                .limit(room(search))
+                .toList()
+                .forEach(id -> addStep(search, id, false));
+        findPutOff(search, maxAtOnce - quarter);
     }
 
-    private boolean isFree(Object key) {
-        return !inHand.contains(key) && !passedOver.containsKey(key);
-    }
-
-    private static Request stepOf(WorkflowTable rows, MemberId id) {
-        Workflow workflow = rows.workflow(id.workflow()).orElseThrow();
-        WorkflowMember member = rows.member(id.workflow(), id.number()).orElseThrow();
-        Request start = workflow.getRequest();
-        WorkflowStep.Builder step = Steps.next(workflow, member).toBuilder();
-        if (start.hasOrigin()) {
-            step.setOrigin(start.getOrigin());
+    /** It goes on behind the last that it took, and stops where it meets one that it has only just tried. */
+    private void findPutOff(Search search, int places) {
+        WorkflowTable rows = search.rows();
+        if (!rows.hasAnyIn(Queue.PUT_OFF)) {
+            return;
         }
-        return Request.newBuilder()
-                .setId(Steps.idOf(step.build()))
-                .setCode(member.getCode())
-                .setArguments(
-                        member.getCheckpoints() == 0
-                                ? member.getArguments()
-                                : ChildResultsCodec.join(rows.childrenOf(member)))
-                .setAccount(start.getAccount())
-                .setIsBackground(start.getIsBackground())
-                .setStep(step)
-                .build();
+        long taken = Stream.concat(inHand.values().stream(), search.found().values().stream())
+                .filter(Chore::wasPutOff)
+                .count();
+        Stream<MemberId> inTurn = Stream.concat(
+                search.watch()
+                        .lastPutOff
+                        .map(last -> rows.after(Queue.PUT_OFF, last))
+                        .orElseGet(Stream::empty),
+                rows.dueIn(Queue.PUT_OFF, Long.MAX_VALUE));
+        int room = Math.clamp(places - taken, 0, room(search));
+        for (MemberId id : open(
+                search, Kind.STEP, inTurn.takeWhile(next -> !passedOver.containsKey(Key.of(Kind.STEP, next))), room)) {
+            search.watch().lastPutOff = Optional.of(id);
+            addStep(search, id, true);
+        }
+    }
+
+    private int room(Search search) {
+        return Math.max(0, maxAtOnce - inHand.size() - search.found().size());
+    }
+
+    private List<MemberId> open(Search search, Kind kind, Stream<MemberId> queued, int most) {
+        return queued.limit(MAX_ROWS_SEARCHED)
+                .filter(id -> isFree(search, Key.of(kind, id))
+                        && search.range().contains(InvocationIds.homeOf(id.workflow())))
+                .limit(most)
+                .toList();
+    }
+
+    private boolean isFree(Search search, Key key) {
+        return !inHand.containsKey(key)
+                && !passedOver.containsKey(key)
+                && !search.found().containsKey(key);
+    }
+
+    private void add(Search search, Chore chore) {
+        if (isFree(search, chore.key())) {
+            search.found().put(chore.key(), chore);
+        }
+    }
+
+    private void addStep(Search search, MemberId id, boolean wasPutOff) {
+        Workflow workflow = search.rows().workflow(id.workflow()).orElseThrow();
+        Request step = Steps.requestOf(
+                search.rows(),
+                workflow,
+                search.rows().member(id.workflow(), id.number()).orElseThrow());
+        boolean hasLostWrites = workflow.getHasLostWrites();
+        add(
+                search,
+                new Chore(
+                        Key.of(Kind.STEP, id),
+                        wasPutOff,
+                        () -> hasLostWrites
+                                ? fail(step.getStep(), WorkflowLedger.WRITES_LOST)
+                                : send(step, wasPutOff)));
+    }
+
+    private static WorkflowStep nextOf(WorkflowTable rows, MemberId id) {
+        return Steps.next(
+                rows.workflow(id.workflow()).orElseThrow(),
+                rows.member(id.workflow(), id.number()).orElseThrow());
     }
 
     private void run(Chore chore, Replica shard) {
@@ -192,21 +303,34 @@ public final class WorkflowDispatcher {
         if (progress != Progress.OVERLOADED && wasFull) {
             dispatchAll();
         } else if (progress != Progress.OVERLOADED && shard.isLeader()) {
-            dispatch(shard);
+            dispatch(shard, this::findSteps);
         }
     }
 
-    private Progress send(Request request) {
+    private Progress send(Request request, boolean wasPutOff) {
         WorkflowStep step = request.getStep();
-        StepSender.Result result = step.getIsCancelled() && step.getCheckpoints() == 0
-                ? new StepSender.Impossible(WorkflowLedger.CANCELLED)
-                : sender.send(request);
-        if (result instanceof StepSender.Impossible(Fault fault)) {
-            var _ = workflows.propose(step, WorkflowCommand.newBuilder().setFail(fault));
+        if (step.getIsCancelled() && step.getCheckpoints() == 0) {
+            return fail(step, WorkflowRules.CANCELLED);
         }
-        return result instanceof StepSender.Deferred(boolean isForOverload)
-                ? (isForOverload ? Progress.OVERLOADED : Progress.BLOCKED)
-                : Progress.DONE;
+        return switch (sender.send(request)) {
+            case StepSender.Accepted _ -> Progress.DONE;
+            case StepSender.Impossible(Fault fault) -> fail(step, fault);
+            case StepSender.Deferred(boolean isForOverload) -> {
+                if (!wasPutOff) {
+                    var _ = propose(step, WorkflowCommand.newBuilder().setPutOff(true));
+                }
+                yield isForOverload ? Progress.OVERLOADED : Progress.BLOCKED;
+            }
+        };
+    }
+
+    private Progress fail(WorkflowStep step, Fault fault) {
+        return propose(step, WorkflowCommand.newBuilder().setFail(fault));
+    }
+
+    private Progress propose(WorkflowStep target, WorkflowCommand.Builder command) {
+        var _ = workflows.propose(target, command);
+        return Progress.DONE;
     }
 
     private Progress forget(WorkflowStep root) {
@@ -221,11 +345,6 @@ public final class WorkflowDispatcher {
                 command.getForgetBuilder().setDeletedState(member);
             }
         }
-        return Progress.DONE;
-    }
-
-    private Progress dropStrays(GroupId shard) {
-        var _ = workflows.propose(shard, WorkflowCommand.newBuilder().setDropStrays(true));
         return Progress.DONE;
     }
 }

@@ -19,7 +19,9 @@ import dev.driftwood.invocation.attempt.PermanentFailureException;
 import dev.driftwood.invocation.attempt.ReadBuffer;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.attempt.SupersededException;
+import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.invocation.wire.WorkflowWait;
 import dev.driftwood.store.ObjectCalls;
@@ -38,6 +40,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /** Has a step start from its member's saved continuation, and makes the next one a write of that step. Any other call meets only a check. */
@@ -107,6 +110,19 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
         }
     }
 
+    /** A rendition whose source has gone can never be made again, and trying that would only use up the step's time. */
+    private void requireSource(RenditionKey rendition) {
+        OutputCapture made = rendition.order().getCapture();
+        if (made.getSourceSize() > 0) {
+            store.read(
+                    ObjectName.parse(made.getSource()),
+                    made.getSourceVersion(),
+                    0,
+                    ByteBuffer.allocate(1),
+                    StoreEffects.patience(0));
+        }
+    }
+
     private static Step lost(String why) {
         return new Step.Finished(
                 new Outcome.Failed("state_lost", "its saved state cannot be resumed: " + why, ""),
@@ -135,6 +151,8 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
                         checkpoint.sleep().isZero()
                                 ? 0
                                 : clock.millis() + checkpoint.sleep().toMillis())
+                .setSleepMillis(checkpoint.sleep().toMillis())
+                .setStateBytes(size)
                 .setFunction(checkpoint.function())
                 .addAllArguments(checkpoint.arguments());
         attempt.commitAlso(
@@ -152,6 +170,17 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
             } else if (!attempt.request().hasStep()) {
                 return Effect.Checkpoint.OUTSIDE_A_WORKFLOW;
             }
+            OptionalInt uncommitted = attempt.overlay().firstUncommitted(checkpoint.open());
+            if (uncommitted.isPresent()) {
+                int index = uncommitted.getAsInt();
+                return new EffectAnswer.Uncommitted(
+                        index,
+                        checkpoint.hasRoomFor(index, rest)
+                                        && inner.perform(checkpoint.open().get(index), rest, buffer)
+                                                instanceof EffectAnswer.Bytes bytes
+                                ? Optional.of(bytes)
+                                : Optional.empty());
+            }
             feature.save(attempt, checkpoint, rest);
             return new EffectAnswer.Saved();
         }
@@ -160,13 +189,31 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
         private EffectAnswer performAfterAnyWait(Effect effect, Continuation rest, ReadBuffer buffer)
                 throws PermanentFailureException, SupersededException {
             try {
+                if (attempt.request().getStep().getCheckpoints() > 0) {
+                    readIn(effect)
+                            .flatMap(read -> RenditionKey.parse(read.key()))
+                            .ifPresent(feature::requireSource);
+                }
                 return inner.perform(effect, rest, buffer);
             } catch (StoreException.VersionGone gone) {
-                if (attempt.request().getStep().getCheckpoints() == 0) {
+                if (attempt.request().getStep().getCheckpoints() == 0
+                        || readIn(effect).filter(this::isOpenedInThisStep).isPresent()) {
                     throw gone;
                 }
                 return new EffectAnswer.Rejected(gone.getMessage() + "; open the object again after a checkpoint");
             }
+        }
+
+        private static Optional<Effect.Read> readIn(Effect effect) {
+            Effect asked = effect instanceof Effect.Refetch(var read) ? read : effect.placedAs();
+            return asked instanceof Effect.Read read ? Optional.of(read) : Optional.empty();
+        }
+
+        private boolean isOpenedInThisStep(Effect.Read read) {
+            return attempt.overlay().reads().sightings().stream()
+                    .anyMatch(seen -> seen.getKey().equals(read.key())
+                            && (seen.getFirst().getVersion() == read.version()
+                                    || seen.getLatest().getVersion() == read.version()));
         }
 
         @Override

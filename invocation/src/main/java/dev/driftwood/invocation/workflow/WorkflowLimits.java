@@ -3,8 +3,8 @@ package dev.driftwood.invocation.workflow;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.Workflow;
-import dev.driftwood.invocation.wire.WorkflowMember;
+import dev.driftwood.invocation.wire.WorkflowMemberOrBuilder;
+import dev.driftwood.invocation.wire.WorkflowOrBuilder;
 import dev.driftwood.invocation.wire.WorkflowWait;
 import java.time.Duration;
 import java.util.Optional;
@@ -17,23 +17,27 @@ public final class WorkflowLimits {
     public static final Duration MAX_AGE = Duration.ofDays(30);
     static final int MAX_STATE_BYTES = 32 << 20;
 
-    /** Of the children of one call, as JSON. They are the arguments of their parent's next step. */
+    /** Of the results of one call's children, and again of their failures. All are the arguments of their parent's next step. */
     static final int MAX_REPORT_BYTES = 256 << 10;
+
+    static final Fault TOO_MUCH_PRINTED =
+            fault("the children of one call print more than " + MAX_REPORT_BYTES + " bytes");
 
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     static final int MAX_RETRIES_OF_A_STEP = 6;
 
     private WorkflowLimits() {}
 
-    /** For a member whose checkpoint has been counted. */
-    static Optional<Fault> passedBy(Workflow workflow, WorkflowMember member, WorkflowWait wait, long now) {
+    /** For a member whose checkpoint has been counted, in a workflow that will be so old after the wait. */
+    static Optional<Fault> passedBy(
+            WorkflowOrBuilder workflow, WorkflowMemberOrBuilder member, WorkflowWait wait, long ageMillis) {
         if (member.getSteps() >= MAX_STEPS_OF_A_MEMBER) {
             return Optional.of(fault("it takes more than " + MAX_STEPS_OF_A_MEMBER + " steps"));
         } else if (workflow.getChildren() + wait.getArgumentsCount() > MAX_CHILDREN) {
             return Optional.of(fault("its workflow has more than " + MAX_CHILDREN + " children in all"));
         } else if (wait.getArgumentsCount() > 0 && member.getDepth() == MAX_DEPTH) {
             return Optional.of(fault("its calls nest more than " + MAX_DEPTH + " deep"));
-        } else if (Math.max(now, wait.getUntilMillis()) - workflow.getRequest().getTimeMillis() > MAX_AGE.toMillis()) {
+        } else if (ageMillis > MAX_AGE.toMillis()) {
             return Optional.of(fault("it would last for more than " + MAX_AGE.toDays() + " days"));
         }
         return Optional.empty();

@@ -26,10 +26,13 @@ public final class WorkflowMachine implements ReplicatedMachine {
     public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
         WorkflowCommand command = LedgerTable.parse(WorkflowCommand.parser(), encoded);
         if (command.hasDropStrays()) {
-            new WorkflowTable.Editor(table.of(ID)).dropStrays(context.range());
+            new WorkflowTableEditor(table.of(ID)).dropStrays(context.range());
+            return ByteString.EMPTY;
+        } else if (command.hasAdvance()) {
+            WorkflowClock.advance(new WorkflowTableEditor(table.of(ID)), command.getAdvance());
             return ByteString.EMPTY;
         }
-        return new WorkflowLedger(table, context, command.getTarget().getWorkflow())
+        return WorkflowRules.of(table, context, command.getTarget().getWorkflow())
                 .apply(command)
                 .toByteString();
     }
@@ -51,7 +54,7 @@ public final class WorkflowMachine implements ReplicatedMachine {
 
     @Override
     public void narrow(Table table, ApplyContext context) {
-        new WorkflowTable.Editor(table).noteSplit();
+        new WorkflowTableEditor(table).noteSplit();
     }
 
     static WorkflowReport reportOf(WorkflowTable rows, String id) {

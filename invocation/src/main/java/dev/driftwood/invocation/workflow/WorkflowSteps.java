@@ -3,9 +3,13 @@ package dev.driftwood.invocation.workflow;
 import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
+import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.wire.Event;
+import java.util.Optional;
 
 /** Has a home's commands change a workflow together with its steps. A step's event and notice wait for the workflow's end. */
 public final class WorkflowSteps extends TriggerDeliveries {
@@ -20,15 +24,38 @@ public final class WorkflowSteps extends TriggerDeliveries {
 
     @Override
     public boolean begin(Request request) {
-        if (!request.hasStep()) {
-            return super.begin(request);
-        }
-        WorkflowLedger ledger = ledgerOf(request);
-        if (!ledger.awaits(request.getStep()) || !super.begin(request)) {
+        Optional<WorkflowRules> ledger =
+                Optional.of(request).filter(Request::hasStep).map(this::ledgerOf);
+        if (!ledger.stream().allMatch(found -> found.awaits(request.getStep()))
+                || !super.begin(request)
+                || goesToItsWorkflow(request)) {
             return false;
         }
-        ledger.begin(request);
+        ledger.ifPresent(found -> found.begin(request));
         return true;
+    }
+
+    /** Whether the event that has just begun belongs to the workflow that failed it before. The send is then denied. */
+    private boolean goesToItsWorkflow(Request delivery) {
+        Origin origin = delivery.getOrigin();
+        return delivery.hasOrigin()
+                && Outbox.beside(shard)
+                        .begun(origin.getSubscription(), origin.getSerial())
+                        .filter(Event::hasFormerFailure)
+                        .filter(event -> new WorkflowLedger(
+                                        shard, context, event.getFormerFailure().getDelivery())
+                                .takesBack(event, delivery))
+                        .isPresent();
+    }
+
+    @Override
+    public void amend(Entry before, Entry amended) {
+        Request request = before.getRequest();
+        if (!request.hasStep() || shard.isCommandFromV51OrEarlier()) {
+            super.amend(before, amended);
+        } else if (amended.getEnding().hasFault() && !before.getEnding().hasFault()) {
+            new WorkflowLedger(shard, context, request.getStep().getWorkflow()).noteLostWrites(request);
+        }
     }
 
     @Override
@@ -44,7 +71,7 @@ public final class WorkflowSteps extends TriggerDeliveries {
         }
     }
 
-    private WorkflowLedger ledgerOf(Request step) {
-        return new WorkflowLedger(shard, context, step.getStep().getWorkflow());
+    private WorkflowRules ledgerOf(Request step) {
+        return WorkflowRules.of(shard, context, step.getStep().getWorkflow());
     }
 }

@@ -39,7 +39,7 @@ public record Workflows(GroupCalls groups, InstantSource wallClock, MonotonicClo
     }
 
     public static boolean mayRetry(WorkflowReport report) {
-        return WorkflowLedger.mayRetry(report.getWorkflow(), report.getRoot());
+        return WorkflowRules.mayRetry(report.getWorkflow(), report.getRoot());
     }
 
     public Optional<WorkflowReport> find(String id) {
@@ -51,9 +51,13 @@ public record Workflows(GroupCalls groups, InstantSource wallClock, MonotonicClo
         }
     }
 
-    /** From its return on, no step begins but the last of each member. */
+    /** From its return on, no step begins but the last of each member. It does nothing if the workflow has been retried since. */
     public Optional<WorkflowReport> cancel(WorkflowReport found) {
-        return propose(rootOf(found), WorkflowCommand.newBuilder().setCancel(true));
+        return propose(
+                rootOf(found),
+                WorkflowCommand.newBuilder()
+                        .setCancel(true)
+                        .setRetries(found.getWorkflow().getRetries()));
     }
 
     /** It does nothing unless the workflow still stands as it was found. */

@@ -94,6 +94,7 @@ class WorkflowsTest {
                 if (!driftwood.stat(log)) driftwood.fail("not_yet");
                 driftwood.fetch(`${name}/after`, { method: "POST", body: "last", afterCommit: true });
               },
+              never: () => (driftwood.checkpoint(), driftwood.fail("never")),
               deep: () => driftwood.call("", { kind }),
               old: () => (note("kept"), driftwood.sleep(31 * 86400e3)),
               wide: () => driftwood.callAll("", Array(1001).fill({})),
@@ -124,6 +125,34 @@ class WorkflowsTest {
               const char *each[] = {"{\\"kind\\":\\"leaf\\",\\"log\\":\\"box/c/leaf\\",\\"name\\":\\"x\\"}", "{\\"kind\\":\\"none\\"}"};
               dw_result *ended = dw_try_call_all("script", each, 2);
               printf("%s %s%s", ended[1].code, ended[0].text, dw_call("script", each[0]));
+            }
+            """;
+
+    private static final String HOLDER = """
+            #include <driftwood.h>
+            static void wait_for_rivals(void) {
+              dw_info info;
+              do dw_sleep(100); while (!dw_stat("box/open/go", &info));
+            }
+            int main(void) {
+              const char *kind = dw_arg_string_or("kind", "");
+              char text[16] = "";
+              if (strcmp(kind, "") == 0) {
+                dw_put(dw_arg_string("output"), text, dw_read(dw_open("box/open/logo"), 0, text, sizeof text), NULL);
+              } else if (strcmp(kind, "file") == 0) {
+                FILE *file = fopen("/box/open/file", "w");
+                setbuf(file, NULL);
+                fputs("head", file);
+                wait_for_rivals();
+                fputs("tail", file);
+              } else {
+                bool is_scratch = strcmp(kind, "scratch") == 0;
+                if (is_scratch) dw_put("box/open/scratch", "own", 3, NULL);
+                dw_object held = is_scratch ? dw_open("box/open/scratch") : dw_open_rendition("holder", "box/open/photo", "{}");
+                if (is_scratch) dw_delete("box/open/scratch");
+                if (strcmp(kind, "renew") != 0) wait_for_rivals();
+                fwrite(text, 1, dw_read(held, 0, text, sizeof text), stdout);
+              }
             }
             """;
 
@@ -234,6 +263,48 @@ class WorkflowsTest {
 
         assertThat(awaitEnd(owner, "needy").path("state").asText()).isEqualTo("succeeded");
         assertThat(lines("box/needy")).containsExactly("begun", "read", "read");
+    }
+
+    @Test
+    void aRetryOrACancelThatNamesItsRunReachesNoLaterOne() {
+        start(owner, "never", "script", Map.of("kind", "never"));
+        String first = "?run=" + awaitEnd(owner, "never").path("run").asText();
+        api.check("retry_workflow", 202, send(owner, "POST", "/v1/workflows/never/retry" + first, ""));
+        JsonNode second = awaitEnd(owner, "never");
+
+        assertThat(api.check("retry_workflow", 202, send(owner, "POST", "/v1/workflows/never/retry" + first, ""))
+                        .json())
+                .isEqualTo(second);
+        api.check("cancel_workflow", 409, send(owner, "DELETE", "/v1/workflows/never" + first, ""));
+        api.check("cancel_workflow", 400, send(owner, "DELETE", "/v1/workflows/never?run=1", ""));
+    }
+
+    @Test
+    void whatStaysOpenAcrossACheckpointIsNeverMixedWithARivalsWrites() {
+        deploy("holder", build("cc", "holder.c", HOLDER));
+        List<String> kinds = List.of("scratch", "file", "rendition");
+        List.of("photo", "logo")
+                .forEach(key -> send(owner, "PUT", "/box/open/" + key, "old").orThrow());
+        kinds.forEach(kind -> start(owner, kind, "holder", Map.of("kind", kind)));
+        kinds.forEach(kind -> await().atMost(PATIENCE)
+                .until(() -> send(owner, "GET", "/v1/workflows/" + kind, "")
+                                .json()
+                                .path("steps")
+                                .asInt()
+                        > 0));
+        List.of("scratch", "file", "logo")
+                .forEach(key ->
+                        send(owner, "PUT", "/box/open/" + key, "a rival's").orThrow());
+        send(owner, "POST", "/v1/functions/holder/invocations", Json.compact(Map.of("kind", "renew")))
+                .orThrow();
+        send(owner, "PUT", "/box/open/go", "").orThrow();
+
+        assertThat(awaitEnd(owner, "scratch").path("result").asText()).isEqualTo("own");
+        assertThat(awaitEnd(owner, "file").at("/error/code").asText()).isEqualTo("conflict");
+        assertThat(lines("box/open/file")).containsExactly("a rival's");
+        JsonNode reader = awaitEnd(owner, "rendition");
+        assertThat(reader.path("result").asText(reader.at("/error/code").asText()))
+                .isIn("old", "rejected");
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.Replica.TableFile;
+import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
@@ -303,12 +304,18 @@ public final class LocalReplica implements Replica {
         if (account.isEmpty()) {
             return true;
         }
-        Optional<Long> counted = state.read(command.getMachine(), (view, _) -> view.get(account.get()))
-                .map(bytes -> bytes.asReadOnlyByteBuffer().getLong());
+        long inRows = countAt(command, account.get());
+        long beside = countAt(command, ReplicatedMachine.keyOfBytesBeside(account.get()));
         // Rows are counted before they are compressed, which can make them many times smaller.
-        return counted.isEmpty()
+        return inRows + beside == 0
                 || raft.leadership()
-                        .hasHeadroomFor(Math.min(counted.get(), state.files().bytesOfRows()));
+                        .hasHeadroomFor(Math.min(inRows, state.files().bytesOfRows()) + beside);
+    }
+
+    private long countAt(Command command, ByteString key) throws NotApplied {
+        return state.read(command.getMachine(), (view, _) -> view.get(key))
+                .map(bytes -> bytes.asReadOnlyByteBuffer().getLong())
+                .orElse(0L);
     }
 
     /**

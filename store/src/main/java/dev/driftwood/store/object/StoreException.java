@@ -32,7 +32,11 @@ public abstract sealed class StoreException extends RuntimeException {
     /** The version was replaced longer ago than the store keeps replaced versions, or never existed. */
     public static final class VersionGone extends StoreException {
         public VersionGone(ObjectName name, long version) {
-            super("version " + version + " of " + name + " is no longer kept", null);
+            this("version " + version + " of " + name);
+        }
+
+        public VersionGone(String what) {
+            super(what + " is no longer kept", null);
         }
     }
 }

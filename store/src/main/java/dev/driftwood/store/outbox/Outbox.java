@@ -116,9 +116,7 @@ public final class Outbox extends OutboxView {
     public boolean begin(long subscription, long serial, String object, long version) {
         Optional<Event> waiting = event(subscription, Stage.WAITING, serial)
                 .filter(event -> event.getObject().equals(object) && event.getVersion() == version)
-                .filter(_ -> !hasParked(subscription, KeyHash.of(object)))
-                .filter(_ -> events(subscription, Stage.RUNNING, 0)
-                        .noneMatch(other -> other.getObject().equals(object)));
+                .filter(_ -> !hasBegun(subscription, object));
         waiting.ifPresent(event -> {
             insert(subscription, Stage.RUNNING, event);
             remove(subscription, Stage.WAITING, serial);
@@ -128,9 +126,28 @@ public final class Outbox extends OutboxView {
 
     /** It does nothing unless the event is running. */
     public void park(long subscription, long serial) {
-        move(subscription, Stage.RUNNING, serial, event -> {
-            insert(subscription, Stage.PARKED, event);
-            table.put(parkedKey(subscription, KeyHash.of(event.getObject())), ByteString.EMPTY);
+        move(subscription, Stage.RUNNING, serial, event -> insert(subscription, Stage.PARKED, event));
+    }
+
+    /** Parks an event that has begun, for a delivery that takes no memory while it waits. */
+    public void putToRest(long subscription, long serial) {
+        begun(subscription, serial).filter(event -> !event.getIsAtRest()).ifPresent(event -> {
+            end(subscription, serial, _ -> {});
+            insert(
+                    subscription,
+                    Stage.PARKED,
+                    event.toBuilder().setIsAtRest(true).build());
+        });
+    }
+
+    /** Gives a failed event back to the delivery that it is listed with, which has resumed. No other of its object may have begun. */
+    public void reclaim(long subscription, long serial) {
+        event(subscription, Stage.FAILED, serial).ifPresent(event -> {
+            insert(
+                    subscription,
+                    Stage.PARKED,
+                    event.toBuilder().clearFailure().setIsAtRest(true).build());
+            remove(subscription, Stage.FAILED, serial);
         });
     }
 
@@ -226,7 +243,7 @@ public final class Outbox extends OutboxView {
             List<Event> batch = events(purge.getSubscription(), stage, 0)
                     .takeWhile(event -> event.getSerial() <= purge.getThroughSerial())
                     .limit(MAX_EVENTS_AT_ONCE - purged)
-                    .map(Outbox::withoutFailure)
+                    .map(Outbox::withoutWrites)
                     .toList();
             // Going backwards moves the head only once.
             batch.reversed().forEach(event -> remove(purge.getSubscription(), stage, event.getSerial()));
@@ -237,13 +254,24 @@ public final class Outbox extends OutboxView {
 
     OutboxResult redrive(OutboxCommand.Failures chosen, ApplyContext context) {
         boolean takesAll = chosen.getIncludesWritesLost() || table.isCommandFromV40OrEarlier();
-        return takeFailures(chosen, context.range(), code -> takesAll || !code.equals(WRITES_LOST), event -> {
-            Event.Builder again = event.toBuilder().clearRetries();
-            if (chosen.getIncludesWritesLost()) {
-                again.setConfirmedAfterRevival(RecoveryEpoch.of(context.index()).revival());
-            }
-            append(chosen.getSubscription(), Stage.WAITING, again);
-        });
+        return takeFailures(
+                chosen,
+                context.range(),
+                failure -> takesAll || !(failure.getCode().equals(WRITES_LOST) || failure.getWouldRepeatWrites()),
+                event -> {
+                    Event.Builder again = event.toBuilder().clearRetries().clearFailure();
+                    if (!table.isCommandFromV51OrEarlier()) {
+                        again.setMayRepeatWrites(chosen.getIncludesWritesLost());
+                        if (!event.getFailure().getDelivery().isEmpty()) {
+                            again.setFormerFailure(event.getFailure());
+                        }
+                    }
+                    if (chosen.getIncludesWritesLost()) {
+                        again.setConfirmedAfterRevival(
+                                RecoveryEpoch.of(context.index()).revival());
+                    }
+                    append(chosen.getSubscription(), Stage.WAITING, again);
+                });
     }
 
     OutboxResult discard(OutboxCommand.Failures chosen, HashRange range) {
@@ -251,7 +279,7 @@ public final class Outbox extends OutboxView {
     }
 
     private OutboxResult takeFailures(
-            OutboxCommand.Failures chosen, HashRange range, Predicate<String> codes, Consumer<Event> next) {
+            OutboxCommand.Failures chosen, HashRange range, Predicate<DeliveryFailure> takes, Consumer<Event> next) {
         Iterator<Event> failures = events(chosen.getSubscription(), Stage.FAILED, chosen.getAfterSerial())
                 .takeWhile(event -> event.getSerial() <= chosen.getThroughSerial())
                 .iterator();
@@ -263,9 +291,9 @@ public final class Outbox extends OutboxView {
             Event event = failures.next();
             searchedThrough = event.getSerial();
             if ((chosen.getObject().isEmpty() || chosen.getObject().equals(event.getObject()))
-                    && codes.test(event.getFailure().getCode())
+                    && takes.test(event.getFailure())
                     && range.contains(KeyHash.of(event.getObject()))) {
-                batch.add(withoutFailure(event));
+                batch.add(withoutWrites(event));
             }
         }
         OutboxResult result = result(batch.size(), failures.hasNext()).toBuilder()
@@ -277,8 +305,10 @@ public final class Outbox extends OutboxView {
     }
 
     /** A failure may list thousands of writes, so a batch does not keep them. */
-    private static Event withoutFailure(Event event) {
-        return event.toBuilder().clearFailure().build();
+    private static Event withoutWrites(Event event) {
+        return event.toBuilder()
+                .setFailure(event.getFailure().toBuilder().clearWrites())
+                .build();
     }
 
     /** A backlog may be far too long to go through while the split holds up writes, so that is left to later commands. */
@@ -336,7 +366,7 @@ public final class Outbox extends OutboxView {
             event.setBehind(lastWaiting(subscription, event.getObject()));
             table.put(lastWaitingKey(subscription, event.getObject()), number(serial));
         }
-        insert(subscription, stage, event.setSerial(serial).build());
+        insert(subscription, stage, event.setSerial(serial).clearIsAtRest().build());
     }
 
     private void insert(long subscription, Stage stage, Event event) {
@@ -345,21 +375,26 @@ public final class Outbox extends OutboxView {
         EventQueue.Extent.Builder extent = queue.getStagesBuilder(stage.getNumber());
         extent.setHead(extent.getCount() == 0 ? event.getSerial() : Math.min(extent.getHead(), event.getSerial()));
         extent.setCount(extent.getCount() + 1);
+        if (stage == Stage.PARKED) {
+            table.put(parkedKey(subscription, KeyHash.of(event.getObject())), ByteString.EMPTY);
+            queue.setAtRest(queue.getAtRest() + (event.getIsAtRest() ? 1 : 0));
+        }
         save(queue);
     }
 
     private void remove(long subscription, Stage stage, long serial) {
+        EventQueue.Builder queue = queue(subscription).toBuilder();
         if (stage == Stage.WAITING) {
             String object = event(subscription, stage, serial).orElseThrow().getObject();
             if (lastWaiting(subscription, object) == serial) {
                 table.delete(lastWaitingKey(subscription, object));
             }
         } else if (stage == Stage.PARKED) {
-            String object = event(subscription, stage, serial).orElseThrow().getObject();
-            table.delete(parkedKey(subscription, KeyHash.of(object)));
+            Event parked = event(subscription, stage, serial).orElseThrow();
+            table.delete(parkedKey(subscription, KeyHash.of(parked.getObject())));
+            queue.setAtRest(queue.getAtRest() - (parked.getIsAtRest() ? 1 : 0));
         }
         table.delete(eventKey(subscription, stage, serial));
-        EventQueue.Builder queue = queue(subscription).toBuilder();
         EventQueue.Extent.Builder extent = queue.getStagesBuilder(stage.getNumber());
         assert extent.getCount() > 0 && extent.getHead() <= serial : queue;
         extent.setCount(extent.getCount() - 1);

@@ -105,6 +105,18 @@ public class OutboxView {
         return view.get(parkedKey(subscription, object)).isPresent();
     }
 
+    /** Whether the delivery of any event of the object has begun, and has not ended. */
+    public boolean hasBegun(long subscription, String object) {
+        return hasParked(subscription, KeyHash.of(object))
+                || events(subscription, Stage.RUNNING, 0)
+                        .anyMatch(other -> other.getObject().equals(object));
+    }
+
+    /** The parked events whose deliveries take memory. */
+    public long countParkedInMemory(long subscription) {
+        return count(subscription, Stage.PARKED) - queue(subscription).getAtRest();
+    }
+
     /** Whether no earlier event of the same object is waiting. */
     public boolean isFirstOfItsObject(long subscription, Event waiting) {
         return waiting.getBehind() == 0
