@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.OriginCopy;
 import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +59,32 @@ class SlowUploadsTest extends StoreScenario {
                 ByteBuffer read = ByteBuffer.wrap(new byte[written.length]);
                 a.store().readUploaded(piece, 0, read, StoreRig.deadline());
                 assertThat(read.array()).isEqualTo(written);
+            } finally {
+                hangUp.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void copiesFromASlowOriginLeaveRoomForAClientsUpload() throws IOException {
+        var copy = new PutRequest(NAME, Metadata.NONE, Condition.ABSENT).as(new OriginCopy(1, Optional.empty(), false));
+        var plain = new PutRequest(NAME, Metadata.NONE, Condition.ALWAYS);
+        try (var copiers = Executors.newCachedThreadPool()) {
+            try {
+                for (int i = 0; i < PLACES; i++) {
+                    var start = new ByteArrayInputStream(
+                            new byte[ObjectMachine.MAX_INLINE_BYTES + ObjectMachine.MAX_INLINE_EXTENT_BYTES + 1]);
+                    var body = Channels.newChannel(new SequenceInputStream(start, new SlowRest()));
+                    var _ = copiers.submit(() -> {
+                        senders.add(Thread.currentThread());
+                        return a.store().put(copy, body, StoreRig.PATIENCE);
+                    });
+                }
+                eventually().until(() -> waiting.get() + sendersWithoutAPlace() == PLACES);
+
+                assertThat(waiting.get()).isBetween(PLACES / 4, PLACES / 2);
+                var body = Channels.newChannel(new ByteArrayInputStream(StoreRig.random(300_000)));
+                assertThat(a.store().put(plain, body, StoreRig.PATIENCE)).isInstanceOf(WriteResult.Written.class);
             } finally {
                 hangUp.complete(true);
             }

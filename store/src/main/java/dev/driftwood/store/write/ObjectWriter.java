@@ -53,6 +53,9 @@ public final class ObjectWriter {
     /** Slow senders must leave room for files, which are charged less. */
     private final Budget memoryForTheLog;
 
+    /** An origin decides how long a copy lasts, and cannot be evicted as a slow client can. */
+    private final Budget memoryForCopies;
+
     private final UploadTicketIssuer tickets;
     private final ContentDeduplicator deduplicator = new ContentDeduplicator(MonotonicClock.SYSTEM);
     private final BucketGate buckets;
@@ -74,6 +77,7 @@ public final class ObjectWriter {
         this.memoryForStreams =
                 uploads.memory().part("streamed puts", capacity - capacity / MEMORY_OVER_KEPT, 2 * capacity / 3);
         this.memoryForTheLog = memoryForStreams.part("inline puts", capacity / 2, capacity / 8);
+        this.memoryForCopies = memoryForStreams.part("copies from origins", capacity / 3);
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
         this.buckets = buckets;
         this.wallClock = wallClock;
@@ -147,17 +151,18 @@ public final class ObjectWriter {
             if (pass.isEmpty()) {
                 return NO_SUCH_BUCKET;
             }
+            boolean isCopy = request.copy().isPresent();
             // Every holder is asked at once for a system object's extents, so each would cross the links three times.
             if (!start.isWhole() && !request.name().bucket().equals(ObjectName.SYSTEM_BUCKET)) {
                 long asked = sendersClock.getAsLong();
-                start.readOn(memoryForTheLog);
+                start.readOn(isCopy ? memoryForCopies : memoryForTheLog);
                 patience.excuse(Duration.ofNanos(sendersClock.getAsLong() - asked));
             }
             if (start.isWhole()) {
                 return putInline(request, start.bytes(), pass.get(), patience);
             }
             start.release();
-            try (var _ = reserveMemory(memoryForStreams, patience)) {
+            try (var _ = reserveMemory(isCopy ? memoryForCopies : memoryForStreams, patience)) {
                 return putFile(request, start, body, sendersClock, pass.get(), patience);
             }
         }
