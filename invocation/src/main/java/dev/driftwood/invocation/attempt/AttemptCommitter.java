@@ -22,20 +22,34 @@ import org.slf4j.LoggerFactory;
 public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store) {
     private static final Logger log = LoggerFactory.getLogger(AttemptCommitter.class);
 
-    CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
+    CommitOutcome commit(Attempt attempt, Outcome outcome)
+            throws HomeUnreachable, PermanentFailureException, SupersededException {
         attempt.times().enter(Phase.COMMIT);
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
         attempt.turns()
                 .takeForCommit(SourceNotDeletedCheck.of(attempt, commits).addTo(withRivalsFirst(commits)), store);
-        CommitOutcome decision = commits.stream()
-                                .anyMatch(commit -> commit.content().isPresent())
-                        && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
-                ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits, store))
-                : endWithoutWriting(attempt, outcome, commits);
+        CommitOutcome decision =
+                commits.stream().anyMatch(commit -> commit.content().isPresent())
+                                && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
+                        ? write(attempt, outcome, commits)
+                        : endWithoutWriting(attempt, outcome, commits);
         if (decision instanceof CommitOutcome.Conflict(var name)) {
             attempt.turns().noteLost(name.toString(), commits);
         }
         return decision;
+    }
+
+    private CommitOutcome write(Attempt attempt, Outcome outcome, List<KeyCommit> commits)
+            throws HomeUnreachable, PermanentFailureException, SupersededException {
+        try (var memory = new CommitMemory(attempt.lodger())) {
+            return coordinator.commit(
+                    attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits, store, memory));
+        } catch (CommitMemory.NoRoom _) {
+            var memory = new AttemptMemory(attempt);
+            memory.failIfItCanNeverFit();
+            memory.refuseIfShort();
+            throw new SupersededException("this node has no memory for the metadata that it writes");
+        }
     }
 
     /** The keys that it has read stay first, in the order in which it wrote them. */

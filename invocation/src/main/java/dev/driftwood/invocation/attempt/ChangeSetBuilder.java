@@ -20,7 +20,11 @@ final class ChangeSetBuilder {
 
     private ChangeSetBuilder() {}
 
-    static ChangeSet of(Attempt attempt, List<KeyCommit> commits, StoreEffects store) {
+    static ChangeSet of(Attempt attempt, List<KeyCommit> commits, StoreEffects store, ChangeSet.Memory memory) {
+        memory.take(commits.stream()
+                .flatMap(commit -> commit.content().stream())
+                .mapToLong(content -> OutputMetadata.mostBytesInACommit(content.getAttributesMap()))
+                .sum());
         SourceNotDeletedCheck check = SourceNotDeletedCheck.of(attempt, commits);
         return new ChangeSet(
                 Stream.concat(
@@ -34,7 +38,8 @@ final class ChangeSetBuilder {
                 new AttemptReadSet(attempt, commits, store),
                 attempt.origin().getCausesList(),
                 attempt.turns().holder(),
-                attempt.turns().inLine());
+                attempt.turns().inLine(),
+                memory);
     }
 
     private static Change changeOf(ObjectName name, KeyCommit commit, SourceNotDeletedCheck check) {

@@ -18,6 +18,16 @@ record OutputMetadata(Map<String, String> headers, Map<String, String> tags) {
             Pattern.compile("cache-control|" + MetadataRules.USER_PREFIX + "[\\w!#$%&'*+.^`|~-]+");
     private static final Pattern VALUE = Pattern.compile("[^\\x00-\\x1f\\x7f]*");
 
+    /** A byte of a tag takes three once it is encoded, and is copied as it is sent. */
+    private static final int BYTES_IN_A_COMMIT_FOR_EACH = 6;
+
+    static long mostBytesInACommit(Map<String, String> attributes) {
+        return attributes.entrySet().stream()
+                        .mapToLong(entry -> (entry.getKey() + entry.getValue()).getBytes(UTF_8).length)
+                        .sum()
+                * BYTES_IN_A_COMMIT_FOR_EACH;
+    }
+
     static OutputMetadata of(Map<String, String> attributes) {
         var written = new OutputMetadata(new HashMap<>(), new TreeMap<>());
         attributes.forEach((name, value) -> {

@@ -26,6 +26,7 @@ class LargeCallTest {
         cluster = TestCluster.on(
                 LAB.start(ClusterSpec.of(1, 0).withSetting("memory", "1g").withJvmOptions("-XX:MaxRAM=1g")));
         cluster.deployGuest("hoard", "hoard");
+        cluster.deployGuest("tagged", "tagged");
         cluster.deployGuest("heavy_fork", "heavy_fork");
     }
 
@@ -49,6 +50,20 @@ class LargeCallTest {
 
         assertThat(reply.errorCode()).as("%s", reply).isEqualTo("memory_limit");
         assertThat(reply.errorMessage()).contains("its node has");
+    }
+
+    @Test
+    void theMetadataOfTheObjectsThatACallEditsCountsAsItsMemory() {
+        for (int from = 0; from < 1000; from += 50) {
+            InvocationReply made = invoke("tag-" + from, "tagged", Map.of("from", from, "to", from + 50));
+            assertThat(made.succeeded()).as("%s", made).isTrue();
+        }
+
+        InvocationReply all = invoke("empty-all", "tagged", Map.of("to", 1000, "empties", 1));
+        InvocationReply some = invoke("empty-some", "tagged", Map.of("to", 100, "empties", 1));
+
+        assertThat(all.errorCode()).as("%s", all).isEqualTo("memory_limit");
+        assertThat(some.succeeded()).as("%s", some).isTrue();
     }
 
     /** It comes last, since its tasks may outlast it. */

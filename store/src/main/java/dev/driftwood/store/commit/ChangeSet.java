@@ -14,11 +14,24 @@ import java.util.OptionalLong;
  * @param causes the subscriptions whose deliveries led to these writes, by which the outbox stops a loop
  * @param turnHolder as in the writer's {@link KeyLock}s, or 0
  * @param inLine the append for which that holder has a place in a line, if any
+ * @param memory pays for what is loaded to prepare them
  */
 public record ChangeSet(
-        List<Change> changes, TransactionReadSet inputs, List<Long> causes, long turnHolder, Optional<InLine> inLine) {
+        List<Change> changes,
+        TransactionReadSet inputs,
+        List<Long> causes,
+        long turnHolder,
+        Optional<InLine> inLine,
+        Memory memory) {
     /** @param predictedSize what the key's size must be before the append, if that was predicted */
     public record InLine(ObjectName name, OptionalLong predictedSize) {}
+
+    /** The writer's heap. What is taken stays so until the commit has ended. */
+    @FunctionalInterface
+    public interface Memory {
+        /** It may wait, and throws if there is no room. A negative number gives so much back. */
+        void take(long bytes);
+    }
 
     public static final ChangeSet EMPTY = of(List.of());
 
@@ -26,6 +39,16 @@ public record ChangeSet(
         if (changes.stream().map(Change::name).distinct().count() != changes.size()) {
             throw new IllegalArgumentException("a key has several changes");
         }
+    }
+
+    /** For changes that keep no metadata of other versions. */
+    public ChangeSet(
+            List<Change> changes,
+            TransactionReadSet inputs,
+            List<Long> causes,
+            long turnHolder,
+            Optional<InLine> inLine) {
+        this(changes, inputs, causes, turnHolder, inLine, _ -> {});
     }
 
     public ChangeSet(List<Change> changes, Map<ObjectName, KeyStamp> inputs, List<Long> causes, long turnHolder) {

@@ -11,9 +11,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 
 /** The metadata that a commit's puts take from other versions. The commit expects it unchanged, so it undoes no change of a tag. */
 final class InheritedMetadata {
+    /** Ten tags of the greatest length take 34 KiB once they are encoded, and the other headers 9 KiB. */
+    private static final int LARGEST_BYTES = 48 << 10;
+
+    /** It is kept once, and is twice in its write, which is copied as it is sent. */
+    private static final int COPIES = 4;
+
+    private static final int LOADED_AT_ONCE = 32;
+
     private final Map<ObjectName, Version> sources = new HashMap<>();
 
     InheritedMetadata(ChangeSet set, StagedRowResolver rows, ShardPort shards, Deadline deadline) {
@@ -22,9 +31,25 @@ final class InheritedMetadata {
                 .map(Change.MetadataSource::name)
                 .distinct()
                 .toList();
-        shards.inParallel(
-                        names, name -> Map.entry(name, rows.look(name, deadline).getVersion()))
-                .forEach(found -> sources.put(found.getKey(), found.getValue()));
+        names.stream().gather(Gatherers.windowFixed(LOADED_AT_ONCE)).forEachOrdered(some -> {
+            long mostBytes = (long) some.size() * LARGEST_BYTES;
+            set.memory().take(mostBytes);
+            long bytes = 0;
+            for (var found : shards.inParallel(
+                    some,
+                    name -> Map.entry(name, metadataOf(rows.look(name, deadline).getVersion())))) {
+                sources.put(found.getKey(), found.getValue());
+                bytes += found.getValue().getSerializedSize();
+            }
+            set.memory().take(COPIES * bytes - mostBytes);
+        });
+    }
+
+    private static Version metadataOf(Version whole) {
+        return Version.newBuilder()
+                .setContentType(whole.getContentType())
+                .putAllUserMetadata(whole.getUserMetadataMap())
+                .build();
     }
 
     void noteIn(Change change, Write.Builder write) {
