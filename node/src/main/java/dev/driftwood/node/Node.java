@@ -91,7 +91,9 @@ final class Node implements AutoCloseable {
                 config.witnesses(),
                 liveness,
                 meters,
-                config.memory().bytesFor(MemoryShare.CONSENSUS),
+                new RatisGroups.Memory(
+                        config.memory().bytesFor(MemoryShare.CONSENSUS),
+                        config.memory().logBytes()),
                 config.store().diskReserveBytes()));
         // No peer's call may reach a replica that is closing, so the transport closes before the groups.
         own(transport);

@@ -16,6 +16,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchingPolicy;
+import dev.driftwood.replication.ratis.LogMemory;
 import dev.driftwood.replication.ratis.RecentBacklog;
 import dev.driftwood.replication.ratis.ReplicaCatchUp;
 import dev.driftwood.replication.ratis.ReplicaHost;
@@ -77,7 +78,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private boolean closed;
 
     /**
-     * @param memoryBytes for all of RocksDB's caches and write buffers together
+     * @param stateBytes for all of RocksDB's caches and write buffers together, off the heap
+     * @param logBytes for all logs together, on the heap
+     */
+    public record Memory(long stateBytes, long logBytes) {}
+
+    /**
      * @param diskReserveBytes the free space below which only commands that {@linkplain ReplicatedMachine#mayUseDiskReserve may use
      *     it} are taken
      */
@@ -88,7 +94,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Witnesses.Settings witnessing,
             PeerSuspicion liveness,
             MeterRegistry metrics,
-            long memoryBytes,
+            Memory memory,
             long diskReserveBytes)
             throws IOException {
         this(
@@ -98,7 +104,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 witnessing,
                 liveness,
                 metrics,
-                memoryBytes,
+                memory,
                 diskReserveBytes,
                 new BatchingPolicy(
                         transport.lag()::recent, new RecentBacklog(transport::ownBacklog, MonotonicClock.SYSTEM)));
@@ -111,7 +117,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Witnesses.Settings witnessing,
             PeerSuspicion liveness,
             MeterRegistry metrics,
-            long memoryBytes,
+            Memory memory,
             long diskReserveBytes,
             BatchingPolicy batching)
             throws IOException {
@@ -124,7 +130,6 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 witnessing,
                 () -> LocalReplicas.progressOf(running.values(), unreadable),
                 MonotonicClock.SYSTEM);
-        var memory = new RocksMemoryBudget(memoryBytes, System::nanoTime);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(
                 identity,
@@ -133,7 +138,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 liveness,
                 witnesses,
                 new MachineRegistry(),
-                memory,
+                new RocksMemoryBudget(memory.stateBytes(), System::nanoTime),
+                new LogMemory(memory.logBytes(), running::size),
                 reserve,
                 batching,
                 new AtomicBoolean(),
@@ -192,6 +198,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 "1 while the disk has less free than its reserve",
                 () -> host.reserve().level() == DiskLevel.ROOMY ? 0 : 1);
         gauge("memory.bytes", "RocksDB's caches and write buffers", this::usedMemoryBytes);
+        gauge(
+                "log.cache.bytes",
+                "The entries that logs keep on the heap",
+                () -> replicas.all().stream()
+                        .mapToLong(LocalReplica::cachedLogBytes)
+                        .sum());
         onApplied(upkeep::noticeSplit);
         upkeep.start();
         collector.start();

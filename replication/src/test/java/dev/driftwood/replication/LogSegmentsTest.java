@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -265,7 +264,7 @@ class LogSegmentsTest {
                 .anyMatch(stack -> stack.contains("stopAndJoin") && stack.contains("Thread.join"));
     }
 
-    /** The log's lock is fair, so the closing gets it first, with the thread that trims the cache in line behind it. */
+    /** The log's lock is fair, so the closing gets it first, with Ratis's thread that trims the cache, unless that has been ended, in line behind it. */
     private void assertClosesAheadOfTheTrimmer(Node follower, Runnable close) throws Exception {
         cluster.runUntil(() -> follower.localItems().contains("saved"));
         Gates.shut(follower.replica().orElseThrow());
@@ -274,7 +273,7 @@ class LogSegmentsTest {
         var eviction =
                 (AwaitToRun) field(SegmentedRaftLog.class, "cacheEviction").get(log);
         var daemon = (AtomicReference<?>) field(AwaitToRun.class, "daemon").get(eviction);
-        var trimmer = (Thread) Objects.requireNonNull(daemon.get());
+        var trimmer = (Thread) daemon.get();
         Object cache = field(SegmentedRaftLog.class, "cache").get(log);
         Thread closing = Thread.ofPlatform().unstarted(close);
 
@@ -286,7 +285,7 @@ class LogSegmentsTest {
             field(SegmentedRaftLogCache.class, "maxCachedSegments").set(cache, -1);
             await().atMost(TestCluster.PATIENCE).until(() -> {
                 eviction.signal();
-                return lock.hasQueuedThread(trimmer) || !trimmer.isAlive();
+                return trimmer == null || lock.hasQueuedThread(trimmer) || !trimmer.isAlive();
             });
         } finally {
             lock.readLock().unlock();

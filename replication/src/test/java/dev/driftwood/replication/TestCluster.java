@@ -298,6 +298,7 @@ final class TestCluster implements AutoCloseable {
         volatile boolean holdsItsFiles = true;
         volatile Role role = Role.STORAGE;
         volatile boolean isDeclaredLost;
+        volatile long logBytes = MEMORY_BYTES;
         volatile List<Address> seeds = List.of();
         private final String name;
         private final Function<Transport, BatchingPolicy> batching;
@@ -332,7 +333,7 @@ final class TestCluster implements AutoCloseable {
                     new Witnesses.Settings(seeds, outsideCounter()),
                     liveness,
                     metrics,
-                    MEMORY_BYTES,
+                    new RatisGroups.Memory(MEMORY_BYTES, logBytes),
                     0,
                     batching.apply(transport));
             address = transport.address();

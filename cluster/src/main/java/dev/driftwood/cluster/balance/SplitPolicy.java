@@ -28,6 +28,9 @@ public final class SplitPolicy {
     /** Each replica costs threads, memory and room in every witness round, so beyond this they grow over their limits instead. */
     static final int MOST_REPLICAS = 256;
 
+    /** A replica takes about 3 MiB that no budget can take back, and those may be an eighth of a node's memory. */
+    private static final int REPLICAS_FOR_EACH_GIB = 40;
+
     /** Hashes spread keys evenly. So a shard that is this much narrower than the mean owes its size or load to a few keys, which no split divides. */
     static final int MEAN_OVER_NARROWEST = 8;
 
@@ -50,7 +53,13 @@ public final class SplitPolicy {
                         map,
                         shard,
                         isSilent,
-                        member -> map.groupsOn(member.id()).size() < MOST_REPLICAS);
+                        member -> map.groupsOn(member.id()).size() < mostReplicasOf(member));
+    }
+
+    static int mostReplicasOf(Member member) {
+        return member.memoryBytes() == 0
+                ? MOST_REPLICAS
+                : Math.clamp((member.memoryBytes() * REPLICAS_FOR_EACH_GIB) >> 30, CROWDED_REPLICAS, MOST_REPLICAS);
     }
 
     /** It is 1 for the map's group. */

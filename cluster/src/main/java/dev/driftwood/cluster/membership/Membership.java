@@ -70,6 +70,7 @@ public final class Membership implements AutoCloseable {
             SplitPolicy.Limits shardLimits,
             Duration lostAfter,
             LongSupplier capacityBytes,
+            long memoryBytes,
             Path foundingMark) {}
 
     private final Transport transport;
@@ -94,7 +95,8 @@ public final class Membership implements AutoCloseable {
             MeterRegistry metrics) {
         var self = new Member(identity.id(), settings.role(), settings.rack(), transport.address())
                 .withOldFiles(hasRetiredBefore(identity))
-                .withCapacity(settings.capacityBytes().getAsLong());
+                .withCapacity(settings.capacityBytes().getAsLong())
+                .withMemory(settings.memoryBytes());
         this.transport = transport;
         this.maps = maps;
         this.mapLog = new MapClient(groups, maps);

@@ -119,8 +119,9 @@ final class NodeRegistration implements AutoCloseable {
                     "This node goes on storing until there are enough other storage nodes to take its replicas. Add one, or set its role back");
             // Its address or its rack may have changed too. Every new map, as of a node that joins, has this tried
             // again.
-            var storing =
-                    new Member(self.id(), Role.STORAGE, self.rack(), self.address()).withCapacity(self.capacityBytes());
+            var storing = new Member(self.id(), Role.STORAGE, self.rack(), self.address())
+                    .withCapacity(self.capacityBytes())
+                    .withMemory(self.memoryBytes());
             mapLog.propose(MapCommand.newBuilder().setJoin(join.setProfile(MapUpdates.profileOf(storing))), deadline);
             return Optional.empty();
         }

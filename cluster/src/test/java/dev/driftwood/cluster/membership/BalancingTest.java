@@ -293,6 +293,19 @@ class BalancingTest {
     }
 
     @Test
+    void shardsOverTheirLimitsSplitOnlyAsFarAsTheirHoldersHaveMemory() {
+        var cluster = new SimulatedCluster(Members.founded(3, 3), 0).withSplits();
+        cluster.map().members().forEach(member -> cluster.join(member.withMemory(1L << 30)));
+
+        cluster.isOverLimits = _ -> true;
+        // Each of the three leaders may begin a split from the same map.
+        assertThat(cluster.settle().map().shards()).hasSizeBetween(39, 41);
+
+        cluster.map().members().forEach(member -> cluster.join(member.withMemory(3L << 30)));
+        assertThat(cluster.settle().map().shards()).hasSizeBetween(119, 121);
+    }
+
+    @Test
     void oneHugeKeyAddsOnlyAFewShardsAndAJoinStillGetsItsShareOfTheData() {
         var cluster = new SimulatedCluster(Members.founded(6, 6), 0).withSplits();
         Member newcomer = Members.storage(6, 7);

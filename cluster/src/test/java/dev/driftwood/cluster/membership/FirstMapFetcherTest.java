@@ -263,6 +263,7 @@ class FirstMapFetcherTest {
                 new SplitPolicy.Limits(1, 1),
                 PATIENCE,
                 () -> 0,
+                0,
                 markOf(host));
         var maps = new MapCache(disk);
         var network = new Transport.Settings(

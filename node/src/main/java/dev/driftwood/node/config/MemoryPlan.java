@@ -10,16 +10,21 @@ import java.util.function.ToDoubleFunction;
  * really has, and off it in what the heap leaves of the node's memory.
  *
  * <pre>
- * |------------------ heap ------------------|--------------------- off the heap ---------------------|
- * | unbudgeted | budgets | collector's room  | the JVM itself | idle sandboxes | budgets | compilers  |
+ * |---------------------- heap ---------------------|--------------------- off the heap ---------------------|
+ * | unbudgeted | logs | budgets | collector's room  | the JVM itself | idle sandboxes | budgets | compilers  |
  * </pre>
  */
 public record MemoryPlan(long totalBytes, long heapBytes) {
     /** What jvm.options gives the heap. */
     static final int USUAL_HEAP_PERCENT = 33;
 
-    /** Classes' data, the map, tables of bounded length, and the tails of the Raft logs. */
-    private static final long UNBUDGETED_HEAP_BYTES = 40 << 20;
+    /** Classes' data, the map, and tables of bounded length. */
+    private static final long UNBUDGETED_HEAP_BYTES = 20 << 20;
+
+    /** Even the smallest node has a dozen logs or two. */
+    private static final long LEAST_LOG_BYTES = 20 << 20;
+
+    private static final int HEAP_OVER_LOGS = 20;
 
     /** A collector that has no room runs all the time, and finds no place for a large array. */
     private static final double BUDGETED_SHARE_OF_HEAP = 0.8;
@@ -46,6 +51,11 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
         return share.parts * partBytes(totalBytes, heapBytes);
     }
 
+    /** What all of the node's Raft logs may hold on the heap. */
+    public long logBytes() {
+        return logBytes(heapBytes);
+    }
+
     /** What the budgets leave off the heap, since it is usually the heap that limits them. It may be nothing. */
     public long compilerBytes() {
         double budgets = (double) partBytes(totalBytes, heapBytes) * parts(share -> share.mostOffHeap);
@@ -57,12 +67,16 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
         return BufferPool.LEAST_BYTES + compilerBytes();
     }
 
+    private static long logBytes(long heapBytes) {
+        return Math.max(LEAST_LOG_BYTES, heapBytes / HEAP_OVER_LOGS);
+    }
+
     private static long offHeapBytes(long totalBytes, long heapBytes) {
         return totalBytes - heapBytes - JVM_BYTES - heapBytes / FunctionRuntime.HEAP_OVER_IDLE_SANDBOXES;
     }
 
     private static long partBytes(long totalBytes, long heapBytes) {
-        double onHeap = BUDGETED_SHARE_OF_HEAP * (double) (heapBytes - UNBUDGETED_HEAP_BYTES);
+        double onHeap = BUDGETED_SHARE_OF_HEAP * (double) (heapBytes - UNBUDGETED_HEAP_BYTES - logBytes(heapBytes));
         long offHeap = offHeapBytes(totalBytes, heapBytes);
         return (long) Math.min(
                 onHeap / parts(share -> share.mostOnHeap), (double) offHeap / parts(share -> share.mostOffHeap));

@@ -86,7 +86,7 @@ public record NodeConfig(
                 dataDir.resolve("objects"),
                 file.optional(Setting.DISKS, text -> SettingParsers.folders(text, file::resolve))
                         .orElse(List.of()));
-        Membership.Settings membership = membership(file, name, disks);
+        Membership.Settings membership = membership(file, name, disks, memory);
         return new NodeConfig(
                 name,
                 dataDir,
@@ -102,7 +102,7 @@ public record NodeConfig(
                 gateway(file, name, encryption, peerAddress, memory));
     }
 
-    private static Membership.Settings membership(ConfigFile file, String name, DiskFolders disks)
+    private static Membership.Settings membership(ConfigFile file, String name, DiskFolders disks, MemoryPlan memory)
             throws BadConfiguration {
         Optional<Long> capacity = file.optional(Setting.CAPACITY, SettingParsers::bytes);
         return new Membership.Settings(
@@ -116,6 +116,7 @@ public record NodeConfig(
                         file.valueOr("5000", Setting.SHARD_RATE, SettingParsers::count)),
                 file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
                 () -> capacity.orElseGet(disks::capacityBytes),
+                memory.totalBytes(),
                 outsideTheData(file, name + ".founded"));
     }
 

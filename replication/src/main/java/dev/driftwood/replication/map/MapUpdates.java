@@ -120,6 +120,7 @@ public final class MapUpdates {
                 .setAddress(member.address().toString())
                 .setHasOldFiles(member.hasOldFiles())
                 .setCapacityBytes(member.capacityBytes())
+                .setMemoryBytes(member.memoryBytes())
                 .build();
     }
 
@@ -127,7 +128,8 @@ public final class MapUpdates {
         Role role = profile.getStorage() ? Role.STORAGE : Role.COMPUTE;
         return new Member(id, role, profile.getRack(), Address.parse(profile.getAddress()))
                 .withOldFiles(profile.getHasOldFiles())
-                .withCapacity(profile.getCapacityBytes());
+                .withCapacity(profile.getCapacityBytes())
+                .withMemory(profile.getMemoryBytes());
     }
 
     /** Numbers nodes in the order of their first mention. */

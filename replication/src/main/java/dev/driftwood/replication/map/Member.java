@@ -11,6 +11,7 @@ import dev.driftwood.net.transport.Address;
  *     and is revived if it answers before then
  * @param hasOldFiles its data folder is that of a member which has retired, whose objects it can use
  * @param capacityBytes the size of its disks, by which replicas are shared out, or 0 if it has not said
+ * @param memoryBytes its {@code memory}, which limits its replicas, or 0 if it has not said
  */
 public record Member(
         NodeId id,
@@ -20,9 +21,10 @@ public record Member(
         boolean draining,
         boolean lost,
         boolean hasOldFiles,
-        long capacityBytes) {
+        long capacityBytes,
+        long memoryBytes) {
     public Member(NodeId id, Role role, String rack, Address address) {
-        this(id, role, rack, address, false, false, false, 0);
+        this(id, role, rack, address, false, false, false, 0, 0);
     }
 
     public String name() {
@@ -35,18 +37,22 @@ public record Member(
     }
 
     public Member withDraining(boolean draining) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes, memoryBytes);
     }
 
     public Member withOldFiles(boolean hasOldFiles) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes, memoryBytes);
     }
 
     public Member withCapacity(long capacityBytes) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes, memoryBytes);
+    }
+
+    public Member withMemory(long memoryBytes) {
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes, memoryBytes);
     }
 
     public Member withLost(boolean lost) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes, memoryBytes);
     }
 }

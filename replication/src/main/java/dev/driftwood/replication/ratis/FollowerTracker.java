@@ -66,8 +66,8 @@ final class FollowerTracker {
         failedLastCall.retainAll(state.context().roster().voters());
         spare.set(null);
         NodeId node = RatisConversions.node(info.getId());
-        var follower =
-                FollowerProgressPatch.of(division, leader, info, new Place(node, division), MonotonicClock.SYSTEM);
+        var follower = FollowerProgressPatch.of(
+                division, leader, info, new Place(node, division), host.logMemory(), MonotonicClock.SYSTEM);
         if (follower.isVoter()) {
             follower.skipFirstHeartbeat();
         }

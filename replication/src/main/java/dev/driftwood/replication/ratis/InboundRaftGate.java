@@ -6,6 +6,7 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.replication.ratis.patches.AppenderScheduler;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
+import dev.driftwood.replication.ratis.patches.LogCachePatch;
 import dev.driftwood.replication.ratis.patches.RefusedVotePatch;
 import dev.driftwood.replication.ratis.patches.RepeatedAppendPatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
@@ -59,6 +60,7 @@ final class InboundRaftGate {
     private final StaleConfigurationPatch configurations;
     private final RepeatedAppendPatch appends;
     private final SelfElectionPatch pause;
+    private final LogCachePatch cache;
     private final ReentrantLock gate = new ReentrantLock();
     private final AtomicReference<CompletableFuture<Void>> nextAppend =
             new AtomicReference<>(new CompletableFuture<>());
@@ -75,7 +77,9 @@ final class InboundRaftGate {
             SegmentMetadataSyncPatch segments,
             VoteGuard voteGuard,
             StaleConfigurationPatch configurations,
-            SelfElectionPatch pause) {
+            SelfElectionPatch pause,
+            LogCachePatch cache) {
+        this.cache = cache;
         this.pause = pause;
         this.host = host;
         this.server = division.getRaftServer();
@@ -98,6 +102,13 @@ final class InboundRaftGate {
                 AppendEntriesRequestProto append = takeable(AppendEntriesRequestProto.parseFrom(body));
                 if (!hasRoomFor(append, request.getSettlesDoubt())) {
                     return Envelope.newBuilder().setLacksRoom(true).build();
+                }
+                if (append.getEntriesCount() > 0 && cache.isBacklogFull()) {
+                    var _ = alone(() -> appends.deliver(append.toBuilder()
+                            .clearEntries()
+                            .setLeaderCommit(-1)
+                            .build()));
+                    throw Refused.busy("this replica has to apply what it holds before it takes more");
                 }
                 reply = append(append, roundGapFor(request), deadline);
             }
@@ -225,6 +236,7 @@ final class InboundRaftGate {
                 appended = appends.deliver(request);
             } finally {
                 pause.endUnlessAlone();
+                cache.forgetContextsOf(request.getEntriesList());
             }
             segments.syncCut();
             if (appended.getResult() != AppendResult.NOT_LEADER
@@ -233,6 +245,9 @@ final class InboundRaftGate {
             }
 
             if (appended.getResult() == AppendResult.SUCCESS) {
+                if (hasEntries) {
+                    cache.trim(reach);
+                }
                 promise.set(voteGuard.acknowledge(request.getLeaderTerm(), reach, deadline));
             }
             return appended;
@@ -304,7 +319,7 @@ final class InboundRaftGate {
     }
 
     private StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request) throws Refused {
-        if (!voteGuard.maySupport(voteGuard.end())) {
+        if (!voteGuard.maySupport(voteGuard.end()) || voteGuard.hasBacklog()) {
             throw new Refused("this replica may not lead yet");
         }
         return alone(() -> {

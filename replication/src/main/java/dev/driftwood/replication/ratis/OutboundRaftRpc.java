@@ -174,6 +174,9 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 || !own.maySupport(RatisConversions.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
+        if (request.getPreVote() && own.hasBacklog()) {
+            throw new Undelivered("this replica has to apply what is committed before it stands");
+        }
         if (!own.hasRoomToLead()) {
             throw new Undelivered("this replica could not write its first entry, and would have to close");
         }

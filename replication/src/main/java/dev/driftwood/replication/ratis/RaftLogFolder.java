@@ -11,7 +11,9 @@ import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.EntriesRequest;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.StoredEntries;
+import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentAccess;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 
 /**
@@ -40,6 +44,9 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 public record RaftLogFolder(GroupId group, Path root) {
     /** One that an append has cut short, and the three that its entries can begin. */
     private static final int MOST_UNSYNCED_SEGMENTS = 4;
+
+    /** A segment is closed and may be cut short, and a listing can miss it each time. */
+    private static final int MOST_RENAMINGS = 4;
 
     /** Deletes the log. The term and the vote stay, since a member keeps those promises for as long as it lives. */
     public void discardEntries() throws IOException {
@@ -101,6 +108,37 @@ public record RaftLogFolder(GroupId group, Path root) {
             }
         }
         return answer.build();
+    }
+
+    /**
+     * One synced entry. The log may be in use, and its thread renames a segment some
+     * time after that was closed or cut short.
+     */
+    LogEntryProto entryAt(SegmentAccess holder, long offset, TermIndex entry) throws IOException {
+        var wanted = new LogPosition(entry.getTerm(), entry.getIndex());
+        SegmentFile segment =
+                SegmentFile.in(current(), holder.first(), holder.isOpen() ? SegmentFile.OPEN : holder.last());
+        for (int renamings = 0; ; renamings++) {
+            try {
+                return segment.entryAt(offset, wanted);
+            } catch (FileNotFoundException e) {
+                if (renamings == MOST_RENAMINGS) {
+                    throw e;
+                }
+                segment = segmentsInOrder().stream()
+                        .filter(found -> found.first() == holder.first())
+                        .findAny()
+                        .orElse(segment);
+            }
+        }
+    }
+
+    /** Without those of its last segment. */
+    long countEntries() throws IOException {
+        List<SegmentFile> segments = segmentsInOrder();
+        return segments.isEmpty()
+                ? 0
+                : segments.getLast().first() - segments.getFirst().first();
     }
 
     /** Reads the whole log, and changes nothing. */

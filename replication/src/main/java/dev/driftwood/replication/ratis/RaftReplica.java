@@ -11,6 +11,7 @@ import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.ApplierScheduler;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
+import dev.driftwood.replication.ratis.patches.LogCachePatch;
 import dev.driftwood.replication.ratis.patches.LogSyncListenerPatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.SelfElectionPatch;
@@ -62,6 +63,7 @@ public final class RaftReplica implements AutoCloseable {
     private final ReplicaDatabase state;
     private final RatisStateMachine applier;
     private final ApplierScheduler applying;
+    private final LogCachePatch cache;
     private final ForkDetector forks;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -118,13 +120,14 @@ public final class RaftReplica implements AutoCloseable {
                 .build();
         long applied = state.applied().getIndex();
         SelfElectionPatch pause;
-        try {
+        try (var _ = host.logMemory().roomToOpen(folder.countEntries())) {
             division = server.getDivision(groupId);
             pause = new SelfElectionPatch(division);
             if (!predecessor.equals(PriorIncarnation.NONE)) {
                 pause.begin();
             }
             server.start();
+            cache = new LogCachePatch(division, folder::entryAt, host.logMemory());
             IdleWakeUpPatch.stopPauseMonitor(server);
             IdleWakeUpPatch.stopAddingGroups(server);
             applying = IdleWakeUpPatch.scheduleApplier(division);
@@ -141,7 +144,7 @@ public final class RaftReplica implements AutoCloseable {
         info = division.getInfo();
         voteGuard = new VoteGuard(host, division, state, folder, votes, applier, predecessor);
         configurations = new StaleConfigurationPatch(division, state);
-        inbound = new InboundRaftGate(host, division, segments, voteGuard, configurations, pause);
+        inbound = new InboundRaftGate(host, division, segments, voteGuard, configurations, pause, cache);
         leadership = new LeaderOperations(folder.group(), division, applier, followers);
         soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard, folder.savedMark());
         LogSyncListenerPatch.afterEachSync(division, () -> {
@@ -154,7 +157,7 @@ public final class RaftReplica implements AutoCloseable {
             }
         });
         outbound.speakFor(voteGuard);
-        applier.begin(soleVoter);
+        applier.begin(soleVoter, cache);
         if (voteGuard.hasCaughtUp()) {
             pause.end();
         } else {
@@ -336,6 +339,11 @@ public final class RaftReplica implements AutoCloseable {
         return !isLeader() && applier.catchUp().isUnderWay();
     }
 
+    /** Whether it has so much to apply that another voter should lead. */
+    public boolean hasBacklog() {
+        return applier.hasBacklog();
+    }
+
     /** Whether it has applied nothing for a while. */
     public boolean isQuiet() {
         return applier.isQuiet();
@@ -398,12 +406,13 @@ public final class RaftReplica implements AutoCloseable {
         }
     }
 
-    /**
-     * While a peer lags, Ratis drops one segment from memory for each that it begins, and none if it is still busy with the last.
-     * Those that it missed would add up in a long log, so this has it drop another.
-     */
-    public void shrinkLogCache() {
-        StuckClosePatch.cacheEvictionOf(division).signal();
+    /** A log's share of memory shrinks as the node gains replicas, even while that log is idle. */
+    public void trimLogCache() {
+        cache.trim(state.applied().getIndex());
+    }
+
+    public long cachedLogBytes() {
+        return cache.cachedBytes();
     }
 
     /** Stops listening to peers for good, if the condition holds at a moment when none is being answered. */

@@ -32,7 +32,7 @@ public final class RatisSettings {
     private static final Duration REPLY_MEMORY = Duration.ofSeconds(2);
 
     static final int LARGEST_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES + (32 << 10);
-    private static final int SEGMENT_BYTES = 1 << 20;
+    static final int SEGMENT_BYTES = 1 << 20;
 
     /** Each group writes this many zeros for every new term, and a slow disk must still get through its elections. */
     private static final int PREALLOCATED_BYTES = 16 << 10;

@@ -11,6 +11,7 @@ import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.ratis.patches.ConfigurationSyncPatch;
+import dev.driftwood.replication.ratis.patches.LogCachePatch;
 import dev.driftwood.replication.ratis.patches.LostVotePatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.StuckClosePatch;
@@ -48,6 +49,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private static final Duration QUIET_AFTER = Duration.ofSeconds(3);
 
+    /** A follower that keeps up puts off far fewer. */
+    private static final int BACKLOG_ENTRIES = 256;
+
     private final ReplicaHost host;
     private final ReplicaDatabase state;
     private final SegmentMetadataSyncPatch segments;
@@ -65,6 +69,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final CompletableFuture<SoleVoterCommitGuard> soleVoter = new CompletableFuture<>();
 
     private volatile RaftServer.@Nullable Division division;
+    private volatile @Nullable LogCachePatch cache;
     private volatile @Nullable SnapshotInfo flushed;
     private volatile boolean closing;
     private volatile boolean logIsOutOfRoom;
@@ -128,7 +133,8 @@ final class RatisStateMachine extends BaseStateMachine {
         }
     }
 
-    void begin(SoleVoterCommitGuard gate) {
+    void begin(SoleVoterCommitGuard gate, LogCachePatch logCache) {
+        cache = logCache;
         soleVoter.complete(gate);
     }
 
@@ -142,6 +148,15 @@ final class RatisStateMachine extends BaseStateMachine {
 
     ReplicaCatchUp catchUp() {
         return catchUp;
+    }
+
+    /** Whether it would have to apply for a good while before it could lead. Waiting for that costs no more than leading meanwhile would. */
+    boolean hasBacklog() {
+        RaftServer.Division opened = division;
+        long entries = opened == null
+                ? 0
+                : opened.getRaftLog().getLastCommittedIndex() - opened.getInfo().getLastAppliedIndex();
+        return entries > BACKLOG_ENTRIES || (entries > 0 && host.memory().areFlushesLagging());
     }
 
     boolean isQuiet() {
@@ -280,10 +295,12 @@ final class RatisStateMachine extends BaseStateMachine {
         void make() throws InvalidProtocolBufferException;
     }
 
-    /** Whether it leads, would have to if one more voter failed, or is being waited for to close. */
+    /** Whether it leads, would have to if one more voter failed, can take no more entries, or is being waited for to close. */
     private boolean isNeeded() {
         RaftServer.Division opened = division;
+        LogCachePatch logCache = cache;
         return closing
+                || (logCache != null && logCache.isBacklogFull())
                 || (opened != null && opened.getInfo().isLeader())
                 || state.context().roster().voters().stream().anyMatch(host.liveness()::isSuspect);
     }
@@ -325,5 +342,9 @@ final class RatisStateMachine extends BaseStateMachine {
         nextEntry = new CompletableFuture<>();
         applied.complete(null);
         afterEachEntry.run();
+        LogCachePatch logCache = cache;
+        if (logCache != null) {
+            logCache.trim(entry.getIndex());
+        }
     }
 }

@@ -25,6 +25,7 @@ public record ReplicaHost(
         Witnesses witnesses,
         MachineRegistry machines,
         RocksMemoryBudget memory,
+        LogMemory logMemory,
         DiskReserve reserve,
         BatchingPolicy batching,
         AtomicBoolean resigned,
@@ -49,9 +50,9 @@ public record ReplicaHost(
                 .reduce(transport.slowSyncTime(self()), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
-    /** Whether others should lead if they can, because this node {@link #isUnwell}, is far slower than they are, or has a slow disk. */
+    /** Whether others should lead if they can, because this node {@link #isUnwell}, is far slower than they are, or has a disk that is slow to sync or to flush. */
     public boolean shunsLeading() {
-        return isUnwell() || transport.wasSlow() || transport.ownDisk().isSlow();
+        return isUnwell() || transport.wasSlow() || transport.ownDisk().isSlow() || memory.areFlushesLagging();
     }
 
     /** Whether it {@link #cannotLead}, is starved, or has been cut off. Load is no reason: its leads would only swamp the next node. */

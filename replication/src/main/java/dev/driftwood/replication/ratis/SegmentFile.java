@@ -9,6 +9,7 @@ import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,6 +39,8 @@ record SegmentFile(Path path, long first, long last) {
 
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_([0-9]+)|([0-9]+)-([0-9]+))");
     static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+
+    private static final int LONGEST_LENGTH_BYTES = 5;
 
     /** Every entry begins with its term. */
     private static final byte TAG_OF_TERM = 8;
@@ -137,6 +140,25 @@ record SegmentFile(Path path, long first, long last) {
             end = entry.get().to;
         }
         return Optional.of(Arrays.copyOf(rest, end));
+    }
+
+    /** @throws IOException unless that entry is whole, and begins at that offset */
+    LogEntryProto entryAt(long offset, LogPosition wanted) throws IOException {
+        try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            var start = new byte[LONGEST_LENGTH_BYTES];
+            file.seek(offset);
+            file.readFully(start);
+            int size = endOfEntryAt(start, 0);
+            if (size > start.length && size <= file.length() - offset) {
+                byte[] bytes = Arrays.copyOf(start, size);
+                file.readFully(bytes, start.length, size - start.length);
+                LogEntryProto entry = hasChecksum(bytes, 0, size - Integer.BYTES) ? parse(bytes, 0) : null;
+                if (entry != null && wanted.equals(new LogPosition(entry.getTerm(), entry.getIndex()))) {
+                    return entry;
+                }
+            }
+        }
+        throw new IOException(path + " does not have " + wanted + " at " + offset);
     }
 
     Contents contentsOf(byte[] bytes) {

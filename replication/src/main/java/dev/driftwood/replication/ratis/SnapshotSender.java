@@ -87,11 +87,16 @@ record SnapshotSender(
                 file.seek(receipt.getFileBytes());
                 file.readFully(bytes);
                 receipt = sendNext(page.setBytes(UnsafeByteOperations.unsafeWrap(bytes)));
-                pageBytes =
-                        host.liveness().hasSlowDisk(peer) ? SHORTEST_PAGE_BYTES : Math.min(PAGE_BYTES, 2 * pageBytes);
+                pageBytes = host.liveness().hasSlowDisk(peer)
+                        ? SHORTEST_PAGE_BYTES
+                        : Math.min(longestPageBytes(), 2 * pageBytes);
             }
         }
         return receipt;
+    }
+
+    private int longestPageBytes() {
+        return Math.clamp(host.logMemory().messageBytes(), SHORTEST_PAGE_BYTES, PAGE_BYTES);
     }
 
     private SnapshotReceipt sendNext(SnapshotPage.Builder page) throws CallFailed {

@@ -81,6 +81,10 @@ public final class VoteGuard {
         }
     }
 
+    boolean hasBacklog() {
+        return applier.hasBacklog();
+    }
+
     /** Whether it could write a leader's first entry. It counts on the last of the room only if no other seems able to win. */
     boolean hasRoomToLead() {
         boolean isOwnTurn = turnOfOthers.hasPassed(

@@ -130,7 +130,7 @@ public final class LocalReplica implements Replica {
         proposer = new BatchingProposer(this::commit, host.batching()::gap, this::linger);
         barrier = new ReadBarrier(host, folder.group(), raft, terms);
         rehearsal = new LeaderTransferPrecheck(host, folder.group());
-        compaction = new LogCompaction(state, raft, logParity, host.reserve());
+        compaction = new LogCompaction(state, raft, logParity, host.reserve(), host.logMemory());
         snapshots = new SnapshotReceiver(host, folder, MonotonicClock.SYSTEM);
         commits = Timer.builder("driftwood.consensus.commit")
                 .description("From appending an entry at its leader to having applied it")
@@ -249,6 +249,10 @@ public final class LocalReplica implements Replica {
 
     public List<NodeId> votersBehind() {
         return raft.leadership().votersBehind();
+    }
+
+    public long cachedLogBytes() {
+        return raft.cachedLogBytes();
     }
 
     public long lag() {

@@ -3,6 +3,7 @@ package dev.driftwood.replication.replica;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ratis.LogMemory;
 import dev.driftwood.replication.ratis.LogParity;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.state.DiskReserve;
@@ -21,7 +22,6 @@ import java.util.Deque;
  * which no peer is likely to need, and the space of deleted rows. One thread owns it.
  */
 final class LogCompaction {
-    /** Ratis keeps about a hundred bytes of heap for each entry on disk. */
     private static final int KEPT_ENTRIES = 8192;
 
     private static final long KEPT_BYTES = 16 << 20;
@@ -44,6 +44,7 @@ final class LogCompaction {
     private final RaftReplica raft;
     private final LogParity parity;
     private final DiskReserve reserve;
+    private final LogMemory memory;
     private final SpaceReclaimer deletedRows;
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private Deadline due = Deadline.after(FLUSH_AFTER);
@@ -52,7 +53,8 @@ final class LogCompaction {
     private long expendable = -1;
     private boolean keepsLongerTail;
 
-    LogCompaction(ReplicaDatabase state, RaftReplica raft, LogParity parity, DiskReserve reserve) {
+    LogCompaction(ReplicaDatabase state, RaftReplica raft, LogParity parity, DiskReserve reserve, LogMemory memory) {
+        this.memory = memory;
         this.parity = parity;
         this.reserve = reserve;
         this.state = state;
@@ -71,9 +73,7 @@ final class LogCompaction {
         if (entries > 0 && (grown || (due.hasPassed() && !hasSlowDisk))) {
             flushAndTrim();
         }
-        if (keepsLongerTail) {
-            raft.shrinkLogCache();
-        }
+        raft.trimLogCache();
         if (nextRound.hasPassed()) {
             nextRound = Deadline.after(ROUND);
             if (keepsLongerTail) {
@@ -128,8 +128,10 @@ final class LogCompaction {
 
     private long lastBeforeLongestTail() throws NotApplied {
         return lastBeforeTailOf(
-                ENTRIES_KEPT_FOR_A_PEER,
-                Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.files().bytesOnDisk()));
+                Math.clamp(memory.mostEntriesForPeers(), KEPT_ENTRIES, ENTRIES_KEPT_FOR_A_PEER),
+                Math.min(
+                        memory.mostBytesForPeers(),
+                        Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.files().bytesOnDisk())));
     }
 
     /** The last entry that must go if no more than this is to be kept behind the last flush. */

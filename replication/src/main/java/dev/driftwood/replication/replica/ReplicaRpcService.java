@@ -161,8 +161,10 @@ public record ReplicaRpcService(
         boolean sound = host.witnesses().isVouchedFor()
                 && !replica.isDamaged()
                 && replica.raft().hasCaughtUp();
-        boolean fit =
-                sound && !host.shunsLeading() && !host.transport().ownDisk().hasBeenSlow();
+        boolean fit = sound
+                && !replica.raft().hasBacklog()
+                && !host.shunsLeading()
+                && !host.transport().ownDisk().hasBeenSlow();
         Optional<NodeId> preferred =
                 host.maps().current().group(replica.group()).map(GroupPlacement::preferredLeader);
         LogPosition end = replica.raft().end();

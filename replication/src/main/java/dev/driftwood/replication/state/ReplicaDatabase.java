@@ -69,6 +69,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final Path path;
     private final ParityWriter parity;
     private final RowCache rows;
+    private final WriteBufferBudget.Account unflushed;
     private final boolean bearsDamage;
     private final AtomicReference<@Nullable Trial> lastTrial = new AtomicReference<>();
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
@@ -123,6 +124,7 @@ public final class ReplicaDatabase implements AutoCloseable {
             Applied applied = appliedIn(db, group);
             new StateParity(folder).keepOnly(Set.copyOf(ParityWriter.namesOf(db.getLiveFiles(false))));
             mark = new Mark(group, applied, rosterOf(applied));
+            unflushed = memory.unflushed().open(handle, db);
         } catch (IOException | RocksDBException e) {
             db.close();
             throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
@@ -190,8 +192,14 @@ public final class ReplicaDatabase implements AutoCloseable {
     /**
      * Applies an entry of commands, and returns what becomes of each, in order. A small command can touch large rows and
      * have a large reply, so once the entry holds as much memory as it may, the rest are deferred and have no effect.
+     * It first waits for room in the node's {@link WriteBufferBudget}.
      */
     public List<Reply> apply(long term, long index, List<Command> commands, MachineRegistry machines) {
+        try {
+            unflushed.awaitRoom();
+        } catch (RocksDBException e) {
+            throw handle.failedWrite(e);
+        }
         var next = new Mark(
                 group,
                 applied().toBuilder()
@@ -438,6 +446,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     @Override
     public void close() {
         rows.invalidate(List.of());
+        unflushed.close();
         files.cancelAndClose();
         Optional.ofNullable(lastTrial.getAndSet(null)).ifPresent(Trial::close);
         latest.close();
@@ -451,6 +460,7 @@ public final class ReplicaDatabase implements AutoCloseable {
             mark = next;
             rows.standAt(next.context);
             files.noteDroppedBlobs(pending.droppedBlobBytes());
+            var _ = unflushed.measure();
         } catch (RocksDBException e) {
             throw handle.failedWrite(e);
         }

@@ -9,11 +9,13 @@ import java.util.function.LongSupplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBufferManager;
@@ -58,17 +60,22 @@ public final class RocksMemoryBudget implements AutoCloseable {
     /** A manifest is copied after each flush. RocksDB lets that of a large state grow further. */
     private static final long MANIFEST_BYTES = 128 << 10;
 
+    /** A small flush spends nearly all of its time in four syncs, and a writer that has no room waits for the flushes before its own. */
+    private static final int FLUSHES_AT_ONCE = 8;
+
     private static final int CACHE_SHARD_BITS = 3;
     private static final int FILTER_BITS_PER_KEY = 10;
     private static final int OPEN_FILES_PER_DATABASE = 256;
 
     static {
         loadLibraryWithoutLitter();
+        Env.getDefault().setBackgroundThreads(FLUSHES_AT_ONCE, Priority.HIGH);
     }
 
     private final RowRing rows;
     private final LRUCache cache;
     private final WriteBufferManager writeBuffers;
+    private final WriteBufferBudget unflushed;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final Options options;
     private final Options withoutCompactions;
@@ -86,6 +93,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
         rows = new RowRing(rowBytes);
         cache = new LRUCache(bytes - rowBytes, CACHE_SHARD_BITS);
         writeBuffers = new WriteBufferManager(bytes / 2, cache);
+        unflushed = new WriteBufferBudget(bytes - rowBytes);
         var tables = new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setFilterPolicy(filter)
@@ -96,7 +104,6 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tables)
                 .setWriteBufferManager(writeBuffers)
-                // While a flush is slow, only the size of a database's two write buffers bounds them.
                 .setWriteBufferSize(Math.min(WRITE_BUFFER_BYTES, bytes / 3))
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(FILTER_SHARE_OF_WRITE_BUFFER)
@@ -127,6 +134,15 @@ public final class RocksMemoryBudget implements AutoCloseable {
 
     public long usedBytes() {
         return cache.getUsage();
+    }
+
+    /** Whether a writer has lately waited long for room in the write buffers. */
+    public boolean areFlushesLagging() {
+        return unflushed.hasHeldUpAWriter();
+    }
+
+    WriteBufferBudget unflushed() {
+        return unflushed;
     }
 
     RowCache newRowCache() {

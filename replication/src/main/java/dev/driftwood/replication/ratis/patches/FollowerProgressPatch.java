@@ -9,6 +9,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.AppendInFlight;
 import dev.driftwood.replication.ratis.AppendSizeLimit;
 import dev.driftwood.replication.ratis.FollowerPace;
+import dev.driftwood.replication.ratis.LogMemory;
 import dev.driftwood.replication.ratis.RatisSettings;
 import dev.driftwood.replication.wire.Rest;
 import java.lang.reflect.Method;
@@ -50,6 +51,7 @@ public record FollowerProgressPatch(
             LeaderState leader,
             FollowerInfo info,
             AppenderScheduler.Spare spare,
+            LogMemory memory,
             MonotonicClock clock) {
         var cadence = new CompletableFuture<AppenderScheduler>();
         LogAppender appender = LogAppender.newLogAppenderDefault(
@@ -60,6 +62,7 @@ public record FollowerProgressPatch(
                         division.getInfo().getCurrentTerm(),
                         () -> cadence.resultNow().pause()),
                 info);
+        AppendBufferPatch.applyTo(appender, memory);
         cadence.complete(new AppenderScheduler(appender, spare));
         IdleWakeUpPatch.replaceSignal(appender, cadence.resultNow());
         return new FollowerProgressPatch(

@@ -7,6 +7,7 @@ import java.util.List;
 public final class RatisPatches {
     static final List<Class<?>> ALL = List.of(
             AdaptiveElectionTimeout.class,
+            AppendBufferPatch.class,
             AppenderLoopPatch.class,
             AppenderScheduler.class,
             ApplierScheduler.class,
@@ -15,6 +16,7 @@ public final class RatisPatches {
             ElectionRacePatch.class,
             FollowerProgressPatch.class,
             IdleWakeUpPatch.class,
+            LogCachePatch.class,
             LogChecksumPatch.class,
             LogSyncListenerPatch.class,
             LostVotePatch.class,
