@@ -139,7 +139,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 witnesses,
                 new MachineRegistry(),
                 new RocksMemoryBudget(memory.stateBytes(), System::nanoTime),
-                new LogMemory(memory.logBytes(), running::size),
+                new LogMemory(memory.logBytes(), running::size, MonotonicClock.SYSTEM),
                 reserve,
                 batching,
                 new AtomicBoolean(),

@@ -2,6 +2,7 @@ package dev.driftwood.replication.ratis;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.Groups;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -36,8 +37,10 @@ public final class LogMemory {
     private final long bytes;
     private final IntSupplier logs;
     private final Budget openings;
+    private final MonotonicClock clock;
 
-    public LogMemory(long bytes, IntSupplier logs) {
+    public LogMemory(long bytes, IntSupplier logs, MonotonicClock clock) {
+        this.clock = clock;
         this.bytes = bytes;
         this.logs = logs;
         openings = new Budget("logs that are being opened", bytes / 2);
@@ -73,7 +76,7 @@ public final class LogMemory {
     Budget.Lease roomToOpen(long entries) throws InterruptedIOException {
         return openings.take(
                         Math.min(entries * OPENING_BYTES_OF_AN_ENTRY, openings.capacityBytes()),
-                        Deadline.after(LONGEST_WAIT_TO_OPEN))
+                        Deadline.after(clock, LONGEST_WAIT_TO_OPEN))
                 .orElseThrow(() -> new InterruptedIOException("gave up waiting for memory to open a log"));
     }
 

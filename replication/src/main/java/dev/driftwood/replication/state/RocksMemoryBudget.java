@@ -93,7 +93,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
         rows = new RowRing(rowBytes);
         cache = new LRUCache(bytes - rowBytes, CACHE_SHARD_BITS);
         writeBuffers = new WriteBufferManager(bytes / 2, cache);
-        unflushed = new WriteBufferBudget(bytes - rowBytes);
+        unflushed = new WriteBufferBudget(bytes - rowBytes, nanoTime);
         var tables = new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setFilterPolicy(filter)

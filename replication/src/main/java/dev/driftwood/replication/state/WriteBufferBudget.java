@@ -1,10 +1,10 @@
 package dev.driftwood.replication.state;
 
-import dev.driftwood.base.Deadline;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -29,9 +29,12 @@ final class WriteBufferBudget {
     /** It is too high by what has been flushed since each database was last measured. */
     private final AtomicLong heldBytes = new AtomicLong();
 
-    private volatile Deadline isHoldingUpUntil = Deadline.after(Duration.ZERO);
+    private final LongSupplier nanoTime;
+    private volatile long isHoldingUpUntilNanos;
 
-    WriteBufferBudget(long bytes) {
+    WriteBufferBudget(long bytes, LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+        isHoldingUpUntilNanos = nanoTime.getAsLong();
         this.bytes = bytes;
     }
 
@@ -43,7 +46,8 @@ final class WriteBufferBudget {
     }
 
     boolean hasHeldUpAWriter() {
-        return !isHoldingUpUntil.hasPassed() || accounts.stream().anyMatch(Account::isWaitingLong);
+        return nanoTime.getAsLong() - isHoldingUpUntilNanos < 0
+                || accounts.stream().anyMatch(Account::isWaitingLong);
     }
 
     private long usedBytes() {
@@ -64,7 +68,7 @@ final class WriteBufferBudget {
         /** What an empty buffer takes, which no flush frees. */
         private final long emptyBytes;
 
-        private volatile @Nullable Deadline waitIsLongAt;
+        private volatile @Nullable Long waitingSinceNanos;
         private long held;
         private boolean isClosed;
 
@@ -77,21 +81,21 @@ final class WriteBufferBudget {
         /** Blocks the database's writer until it may write once more. */
         void awaitRoom() throws RocksDBException {
             if (measure() > bytes / BUDGET_OVER_FLOORS / Math.max(1, accounts.size()) && isFull()) {
-                waitIsLongAt = Deadline.after(LONG_WAIT);
+                waitingSinceNanos = nanoTime.getAsLong();
                 try {
                     handle.flush();
                 } finally {
                     if (isWaitingLong()) {
-                        isHoldingUpUntil = Deadline.after(LONG_WAIT_REMEMBERED);
+                        isHoldingUpUntilNanos = nanoTime.getAsLong() + LONG_WAIT_REMEMBERED.toNanos();
                     }
-                    waitIsLongAt = null;
+                    waitingSinceNanos = null;
                 }
             }
         }
 
         private boolean isWaitingLong() {
-            Deadline longAt = waitIsLongAt;
-            return longAt != null && longAt.hasPassed();
+            Long since = waitingSinceNanos;
+            return since != null && nanoTime.getAsLong() - since > LONG_WAIT.toNanos();
         }
 
         /** Call it after each write. */
