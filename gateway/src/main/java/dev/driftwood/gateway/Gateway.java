@@ -24,6 +24,7 @@ import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.backup.CatalogBackupEndpoints;
 import dev.driftwood.gateway.backup.ObjectBackupEndpoints;
+import dev.driftwood.gateway.backup.OriginCopyEndpoints;
 import dev.driftwood.gateway.backup.UndeleteEndpoints;
 import dev.driftwood.gateway.console.Console;
 import dev.driftwood.gateway.http.HttpServer;
@@ -175,6 +176,7 @@ public final class Gateway implements AutoCloseable {
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),
                         new ObjectBackupEndpoints(node.store()).endpoints(),
                         new UndeleteEndpoints(node.store()).endpoints(),
+                        new OriginCopyEndpoints(node.store()).endpoints(),
                         new CatalogBackupEndpoints(
                                         node.store(),
                                         node.functions().functions().backups(),

@@ -119,7 +119,8 @@ final class Node implements AutoCloseable {
                         new AllowedHosts("an origin", List.of(), AllowedHosts.PRIVATE),
                         ownPorts.listeningAt(List.of(
                                 config.gateway().address(),
-                                config.transport().listen().resolve())))),
+                                config.transport().listen().resolve())),
+                        OutboundHttp.ReplyLimits.OF_A_STORE)),
                 config.transport().secret(),
                 InstantSource.system());
         store.origins()

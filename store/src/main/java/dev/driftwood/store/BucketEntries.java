@@ -91,6 +91,9 @@ public record BucketEntries(Catalog catalog) implements BucketIds {
                 .setOrigin(record.flatMap(BucketOrigins::followedBy)
                         .map(OriginRecord::getId)
                         .orElse(0L))
+                .setHadOrigin(record.flatMap(BucketOrigins::recordIn)
+                        .filter(OriginRecord::getIsDone)
+                        .isPresent())
                 .build();
     }
 

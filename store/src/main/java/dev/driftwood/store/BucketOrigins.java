@@ -3,6 +3,7 @@ package dev.driftwood.store;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.Messages;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogSnapshot;
@@ -12,13 +13,15 @@ import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.OriginRecord;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
-/** Keeps each bucket's origin as one of its {@link BucketSettings}. */
-public record BucketOrigins(Catalog catalog, ShardClient shards) {
+/** Keeps each bucket's origin as one of its {@link BucketSettings}. The record outlives the following. */
+public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource wallClock) {
 
     public static final String SETTING = "origin";
 
@@ -26,34 +29,93 @@ public record BucketOrigins(Catalog catalog, ShardClient shards) {
      * A bucket that follows already keeps its deletes. One that is done with this very origin stays so, since a repeated request would
      * otherwise bring deleted keys back.
      *
-     * @return false if there is no such bucket, and otherwise once every read and write obeys it
+     * @return the record as it is then, once every read and write obeys it. Nothing if there is no such bucket
      */
-    public boolean set(String bucket, OriginRecord wanted, Deadline deadline) {
-        long newId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        return change(
+    public Optional<OriginRecord> set(String bucket, OriginRecord wanted, Deadline deadline) {
+        OriginRecord fresh = wanted.toBuilder()
+                .setId(draw())
+                .setRequest(draw())
+                .setCopyMark(KeyHash.of(sourceOf(wanted)).value())
+                .build();
+        var saved = new AtomicReference<>(Optional.<OriginRecord>empty());
+        boolean exists = change(
                 bucket,
-                present -> present.filter(
-                                old -> old.getIsDone() && sourceOf(old).equals(sourceOf(wanted)))
-                        .or(() -> Optional.of(wanted.toBuilder()
-                                .setId(present.filter(old -> !old.getIsDone())
-                                        .map(OriginRecord::getId)
-                                        .orElse(newId))
-                                .build())),
+                present -> saved.updateAndGet(
+                        _ -> Optional.of(present.map(old -> succeed(old, fresh)).orElse(fresh))),
                 deadline);
+        return saved.get().filter(_ -> exists);
+    }
+
+    /** Copies from another store are the bucket's own once it has stopped following that. */
+    private static OriginRecord succeed(OriginRecord old, OriginRecord fresh) {
+        boolean isSameSource = sourceOf(old).equals(sourceOf(fresh));
+        if (old.getIsDone() && !old.getIsRemoved() && isSameSource) {
+            return old;
+        }
+        return fresh.toBuilder()
+                .setId((old.getIsDone() ? fresh : old).getId())
+                .setCopyMark((old.getIsDone() && !isSameSource ? fresh : old).getCopyMark())
+                .setLacksUntilMillis(old.getLacksUntilMillis())
+                .setUpgradedMillis(old.getUpgradedMillis())
+                .build();
     }
 
     public boolean remove(String bucket, Deadline deadline) {
-        return change(bucket, _ -> Optional.empty(), deadline);
+        long now = wallClock.millis();
+        return change(
+                bucket,
+                present -> present.map(old ->
+                        ended(old, old.getIsDone() ? 0 : now).setIsRemoved(true).build()),
+                deadline);
     }
 
-    /** Ends the following and drops the keys, unless the origin has been set anew. */
-    public void finish(String bucket, OriginRecord copied, Deadline deadline) {
-        OriginRecord done = copied.toBuilder()
+    /**
+     * Ends the following and drops the keys, unless the origin has been set anew.
+     *
+     * @param lacksUntilMillis as in the record
+     */
+    public void finish(String bucket, OriginRecord copied, long lacksUntilMillis, Deadline deadline) {
+        var _ = change(
+                bucket,
+                present -> present.map(
+                        now -> now.equals(copied) ? ended(now, lacksUntilMillis).build() : now),
+                deadline);
+    }
+
+    private static OriginRecord.Builder ended(OriginRecord origin, long lacksUntilMillis) {
+        return origin.toBuilder()
                 .setIsDone(true)
+                .setLacksUntilMillis(Math.max(origin.getLacksUntilMillis(), lacksUntilMillis))
                 .clearAccessKey()
-                .clearSealedSecretKey()
-                .build();
-        var _ = change(bucket, present -> present.map(now -> now.equals(copied) ? done : now), deadline);
+                .clearSealedSecretKey();
+    }
+
+    /** Gives the records of V51 what they lack. A pass that V51 began then counts for nothing. */
+    public void upgradeRecords(Deadline deadline) {
+        BucketSettings.bucketsIn(catalog.lastKnown()).stream()
+                .filter(entry -> recordIn(entry.value())
+                        .filter(origin -> origin.getRequest() == 0)
+                        .isPresent())
+                .forEach(entry -> new BucketSettings(catalog)
+                        .update(
+                                entry.name(),
+                                SETTING,
+                                stored -> stored.map(
+                                        value -> upgraded(decode(value)).toByteString()),
+                                deadline));
+    }
+
+    private OriginRecord upgraded(OriginRecord stored) {
+        return stored.getRequest() != 0
+                ? stored
+                : stored.toBuilder()
+                        .setRequest(draw())
+                        .setUpgradedMillis(wallClock.millis())
+                        .build();
+    }
+
+    private static long draw() {
+        return new SecureRandom().nextLong(1, Long.MAX_VALUE);
     }
 
     private boolean change(String bucket, UnaryOperator<Optional<OriginRecord>> change, Deadline deadline) {
@@ -61,8 +123,8 @@ public record BucketOrigins(Catalog catalog, ShardClient shards) {
                 .setAndFence(
                         bucket,
                         SETTING,
-                        stored ->
-                                change.apply(stored.map(BucketOrigins::decode)).map(OriginRecord::toByteString),
+                        stored -> change.apply(stored.map(value -> upgraded(decode(value))))
+                                .map(OriginRecord::toByteString),
                         shards,
                         (_, _) -> {},
                         deadline);
@@ -74,9 +136,14 @@ public record BucketOrigins(Catalog catalog, ShardClient shards) {
 
     /** As it is now, even if it is done. */
     public Optional<OriginRecord> describe(String bucket, Deadline deadline) {
+        return last(bucket, deadline).filter(origin -> !origin.getIsRemoved());
+    }
+
+    /** The same, even if it has been removed. */
+    public Optional<OriginRecord> last(String bucket, Deadline deadline) {
         return Optional.ofNullable(
                         new BucketSettings(catalog).all(bucket, deadline).get(SETTING))
-                .map(BucketOrigins::decode);
+                .map(value -> upgraded(decode(value)));
     }
 
     /** As it was at most a lease ago, or as last known if the catalog cannot be read. It usually costs no message. */
@@ -105,9 +172,11 @@ public record BucketOrigins(Catalog catalog, ShardClient shards) {
     }
 
     static Optional<OriginRecord> followedBy(BucketRecord bucket) {
-        return Optional.ofNullable(bucket.getSettingsMap().get(SETTING))
-                .map(BucketOrigins::decode)
-                .filter(origin -> !origin.getIsDone());
+        return recordIn(bucket).filter(origin -> !origin.getIsDone());
+    }
+
+    static Optional<OriginRecord> recordIn(BucketRecord bucket) {
+        return Optional.ofNullable(bucket.getSettingsMap().get(SETTING)).map(BucketOrigins::decode);
     }
 
     private static OriginRecord decode(ByteString stored) {

@@ -10,10 +10,12 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.ShardsLeft;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -57,21 +59,35 @@ public record BucketSettings(Catalog catalog) {
         return update(bucket, name, _ -> value, deadline);
     }
 
-    private boolean update(String bucket, String name, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
-        boolean exists = catalog.change(deadline, transaction -> {
-            Optional<CatalogSection.Entry<BucketRecord>> entry =
-                    transaction.get(BucketEntries.BUCKETS, bucket).filter(BucketEntries::isLive);
-            entry.ifPresent(found -> {
-                BucketRecord.Builder record = found.value().toBuilder().removeSettings(name);
-                change.apply(valueIn(entry, name)).ifPresent(bytes -> record.putSettings(name, bytes));
-                transaction.put(BucketEntries.BUCKETS, bucket, record.build());
-            });
-            return entry.isPresent();
-        });
+    boolean update(String bucket, String name, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
+        boolean exists = save(bucket, name, (present, _) -> change.apply(present), deadline);
         if (exists) {
             catalog.awaitOldLeases();
         }
         return exists;
+    }
+
+    /**
+     * Nodes may go on using the old value.
+     *
+     * @param change is given the present value and the time
+     */
+    boolean save(
+            String bucket,
+            String name,
+            BiFunction<Optional<ByteString>, Instant, Optional<ByteString>> change,
+            Deadline deadline) {
+        return catalog.change(deadline, transaction -> {
+            Optional<CatalogSection.Entry<BucketRecord>> entry =
+                    transaction.get(BucketEntries.BUCKETS, bucket).filter(BucketEntries::isLive);
+            entry.ifPresent(found -> {
+                BucketRecord.Builder record = found.value().toBuilder().removeSettings(name);
+                change.apply(valueIn(entry, name), transaction.now())
+                        .ifPresent(bytes -> record.putSettings(name, bytes));
+                transaction.put(BucketEntries.BUCKETS, bucket, record.build());
+            });
+            return entry.isPresent();
+        });
     }
 
     /**

@@ -4,28 +4,35 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.listing.PageSource;
 import dev.driftwood.store.listing.ScatterScan;
 import dev.driftwood.store.listing.ShardScanner;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.origin.Origins;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.shard.VersionCodec;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Versioning;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -33,6 +40,10 @@ import java.util.stream.Stream;
 /** Turns a bucket's versioning on, and finds the versions that it keeps. A delete for good is a write. */
 public final class BucketVersioning {
     private static final String SETTING = "versioning";
+
+    /** A time in milliseconds, since which every write has obeyed the enabled versioning. It is saved only afterwards. */
+    private static final String ENABLED_SINCE = "versioned-since";
+
     private static final int LOOK_UPS_AT_ONCE = 16;
 
     /** A page asks for no more of a key at first, so that many keys with long histories take little memory. */
@@ -42,18 +53,14 @@ public final class BucketVersioning {
     private final Catalog catalog;
     private final ShardClient shards;
     private final StagedRowResolver rows;
-    private final BiConsumer<ObjectName, Deadline> copyFromOrigin;
+    private final Supplier<Origins> origins;
 
     /** A version, or else the common prefix that {@code key} is. */
     public record Entry(String key, Optional<ObjectVersion> version) {}
 
     BucketVersioning(
-            ObjectCalls store,
-            Catalog catalog,
-            ShardClient shards,
-            StagedRowResolver rows,
-            BiConsumer<ObjectName, Deadline> copyFromOrigin) {
-        this.copyFromOrigin = copyFromOrigin;
+            ObjectCalls store, Catalog catalog, ShardClient shards, StagedRowResolver rows, Supplier<Origins> origins) {
+        this.origins = origins;
         this.store = store;
         this.catalog = catalog;
         this.shards = shards;
@@ -71,14 +78,51 @@ public final class BucketVersioning {
     }
 
     private boolean change(String bucket, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
-        return new BucketSettings(catalog)
-                .setAndFence(
-                        bucket,
-                        SETTING,
-                        change,
-                        shards,
-                        (range, until) -> awaitStagedRows(bucket, range, until),
-                        deadline);
+        var settings = new BucketSettings(catalog);
+        Map<String, ByteString> before = settings.all(bucket, deadline);
+        Optional<ByteString> state = Optional.ofNullable(before.get(SETTING));
+        boolean wasEnabled = state.equals(encode(Versioning.ENABLED));
+        boolean enables = !wasEnabled && change.apply(state).equals(encode(Versioning.ENABLED));
+        if (enables && before.containsKey(ENABLED_SINCE)) {
+            var _ = settings.save(bucket, ENABLED_SINCE, (_, _) -> Optional.empty(), deadline);
+        }
+        boolean exists = settings.setAndFence(
+                bucket, SETTING, change, shards, (range, until) -> awaitStagedRows(bucket, range, until), deadline);
+        if (exists && enables) {
+            noteEnabled(bucket, deadline);
+        }
+        return exists;
+    }
+
+    private void noteEnabled(String bucket, Deadline deadline) {
+        try {
+            var _ = new BucketSettings(catalog)
+                    .save(bucket, ENABLED_SINCE, (_, now) -> Optional.of(encode(now)), deadline);
+        } catch (StoreException _) {
+            // The date of the bucket's entry stands in for it.
+        }
+    }
+
+    /** Since when every delete has left a version. Nothing unless versioning is enabled. */
+    public Optional<Instant> enabledSince(String bucket, Deadline deadline) {
+        return BucketEntries.liveIn(catalog.latest(deadline), bucket)
+                .filter(entry -> of(entry.value()) == Versioning.ENABLED)
+                .map(entry -> Instant.ofEpochMilli(Long.parseLong(
+                        dated(entry).getSettingsOrThrow(ENABLED_SINCE).toStringUtf8())));
+    }
+
+    /** Its record, which then says since when versioning has been enabled, if it is. That was no later than the entry's last change. */
+    public static BucketRecord dated(CatalogSection.Entry<BucketRecord> entry) {
+        BucketRecord record = entry.value();
+        return of(record) != Versioning.ENABLED || record.containsSettings(ENABLED_SINCE)
+                ? record
+                : record.toBuilder()
+                        .putSettings(ENABLED_SINCE, encode(entry.modified()))
+                        .build();
+    }
+
+    private static ByteString encode(Instant time) {
+        return ByteString.copyFromUtf8(Long.toString(time.toEpochMilli()));
     }
 
     /** A fence stops no row that is staged already, and such a row is applied as the old setting had it. */
@@ -118,7 +162,7 @@ public final class BucketVersioning {
     /** The version or the delete marker that has this id. */
     public Optional<ObjectVersion> open(ObjectName name, long id, Deadline deadline) {
         if (id == 0) {
-            copyFromOrigin.accept(name, deadline);
+            origins.get().copy(name, Reach.VERSIONS, deadline);
         }
         return KeyState.of(
                         name,
@@ -148,6 +192,11 @@ public final class BucketVersioning {
      * @param before if given, the page begins with the versions of the key {@code after} that have lower first numbers
      */
     public List<Entry> list(Listing.Request keys, OptionalLong before, Deadline deadline) {
+        return list(store::list, keys, before, deadline);
+    }
+
+    /** The same, of the keys that these pages have. */
+    public List<Entry> list(PageSource.Pages pages, Listing.Request keys, OptionalLong before, Deadline deadline) {
         int wanted = keys.limit() + 1;
         var page = new ArrayList<Entry>();
         if (before.isPresent() && keys.after().startsWith(keys.prefix())) {
@@ -155,7 +204,7 @@ public final class BucketVersioning {
         }
         Optional<String> after = Optional.of(keys.after());
         while (after.isPresent() && page.size() < wanted) {
-            Listing listing = store.list(
+            Listing listing = pages.list(
                     new Listing.Request(
                                     keys.bucket(),
                                     keys.prefix(),

@@ -10,7 +10,9 @@ import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.index.BucketIndexes;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.origin.Origins;
 import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.write.BucketGate;
@@ -18,7 +20,7 @@ import dev.driftwood.store.write.BucketGate.Pass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** The writers' side of the protocol in {@link Buckets}: a pass comes only from a state in which the bucket is open. */
 final class BucketWritePermits implements BucketGate {
@@ -31,11 +33,10 @@ final class BucketWritePermits implements BucketGate {
     private final BucketEntries entries;
     private final BucketIndexes indexes;
 
-    private final BiConsumer<ObjectName, Deadline> copier;
+    private final Supplier<Origins> origins;
 
-    /** @param copier see {@link Pass#copyFromOrigin} */
-    BucketWritePermits(Catalog catalog, BucketIndexes indexes, BiConsumer<ObjectName, Deadline> copier) {
-        this.copier = copier;
+    BucketWritePermits(Catalog catalog, BucketIndexes indexes, Supplier<Origins> origins) {
+        this.origins = origins;
         this.indexes = indexes;
         this.catalog = catalog;
         this.entries = new BucketEntries(catalog);
@@ -114,8 +115,8 @@ final class BucketWritePermits implements BucketGate {
         }
 
         @Override
-        public void copyFromOrigin(String name, Deadline deadline) {
-            copier.accept(ObjectName.parse(name), deadline);
+        public void copyFromOrigin(String name, Reach reach, Deadline deadline) {
+            origins.get().copy(ObjectName.parse(name), reach, deadline);
         }
 
         @Override

@@ -68,6 +68,7 @@ import dev.driftwood.store.upkeep.BucketUsageMeter;
 import dev.driftwood.store.upkeep.ShardSizes;
 import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.LifecycleRules;
 import dev.driftwood.store.write.ClusterShardPort;
 import dev.driftwood.store.write.ObjectWriter;
@@ -176,7 +177,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(new BucketEmptinessCheck(listed), catalog);
         lifecycles = new BucketLifecycles(catalog, shards, InstantSource.system());
-        versioning = new BucketVersioning(this, catalog, shards, rows, this::copyFromOrigin);
+        versioning = new BucketVersioning(this, catalog, shards, rows, this::origins);
         var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
         tasks.add(new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer));
@@ -185,12 +186,19 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters)));
         sizes = new ShardSizes(shards, MonotonicClock.SYSTEM);
         tasks.add(new PeriodicTask("store-sizes", ShardSizes.INTERVAL, sizes));
-        var permits = new BucketWritePermits(catalog, indexes, this::copyFromOrigin);
+        var permits = new BucketWritePermits(catalog, indexes, this::origins);
         var dates = new VerifiedWallClock(InstantSource.system(), MonotonicClock.SYSTEM, time);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
-        origins = new Origins(new Origins.Node(this, transport, groups, maps::current, shards, MonotonicClock.SYSTEM));
-
+        origins = new Origins(new Origins.Node(
+                this,
+                transport,
+                groups,
+                maps::current,
+                shards,
+                lifecycles,
+                settings.keepDeleted(),
+                MonotonicClock.SYSTEM));
         turns = new LockService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
         turns.serve();
         commits = new Committer(port, encoder, homes, turns::appendInLine);
@@ -251,10 +259,6 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 : state;
     }
 
-    private void copyFromOrigin(ObjectName name, Deadline deadline) {
-        origins.copy(name, deadline);
-    }
-
     @Override
     public Origins origins() {
         return origins;
@@ -262,14 +266,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public LockAnswer<KeyState> lookUpInTurn(ObjectName name, KeyLock turn, Deadline deadline) {
-        origins.copy(name, deadline);
+        origins.copy(name, Reach.CURRENT, deadline);
         return turns.take(name, turn, () -> lookUp(name, deadline));
     }
 
     @Override
     public LockAnswer<AppendPosition> joinAppends(
             ObjectName name, KeyLock turn, long length, List<ObjectName> beside, Deadline deadline) {
-        origins.copy(name, deadline);
+        origins.copy(name, Reach.CURRENT, deadline);
         return turns.joinAppends(name, turn, length, beside, () -> lookUp(name, deadline));
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.origin.OriginClient;
 import dev.driftwood.store.shard.Etag;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Another store, in memory. Its keys are ASCII, and its pages are short. */
@@ -29,8 +31,14 @@ final class FakeOrigin implements OriginClient {
 
     final NavigableMap<String, ByteString> objects = new ConcurrentSkipListMap<>();
     final Set<String> refused = ConcurrentHashMap.newKeySet();
+    final Map<String, Instant> dates = new ConcurrentHashMap<>();
+    final Map<String, String> tags = new ConcurrentHashMap<>();
     final AtomicInteger downloads = new AtomicInteger();
     volatile Runnable beforeReply = () -> {};
+    volatile boolean throttlesLaterPages;
+    volatile Consumer<Listing.Request> beforeList = _ -> {};
+    volatile boolean endsWalksEarly;
+    volatile int pageEntries = PAGE_ENTRIES;
     volatile boolean isDown;
     volatile boolean damagesBytes;
 
@@ -51,20 +59,26 @@ final class FakeOrigin implements OriginClient {
                 bytes.size(),
                 Etag.of(bytes),
                 Optional.of(Etag.of(bytes)),
-                DATE,
-                METADATA,
+                dates.getOrDefault(key, DATE),
+                METADATA.with(Map.of(MetadataRules.TAGS, tagsOf(origin, key))),
                 (damagesBytes ? ByteString.copyFrom(new byte[bytes.size()]) : bytes).newInput()));
+    }
+
+    @Override
+    public String tagsOf(OriginRecord origin, String key) {
+        return tags.getOrDefault(key, "");
     }
 
     @Override
     public Page list(OriginRecord origin, Listing.Request request, Deadline deadline) throws OriginFailure {
         requireUp();
+        beforeList.accept(request);
         List<Entry> all = entries(objects.keySet(), request)
                 .map(key -> request.delimiter().isEmpty() || !key.endsWith(request.delimiter())
                         ? entryOf(key, objects.getOrDefault(key, ByteString.EMPTY))
                         : new Entry(key, true, 0, "", DATE))
                 .toList();
-        int count = Math.min(all.size(), Math.min(PAGE_ENTRIES, request.limit()));
+        int count = Math.min(all.size(), pageEntries);
         return new Page(
                 all.subList(0, count),
                 count < all.size() ? Optional.of(all.get(count - 1).key()) : Optional.empty());
@@ -72,7 +86,11 @@ final class FakeOrigin implements OriginClient {
 
     @Override
     public Page walk(OriginRecord origin, String token) throws OriginFailure {
-        return list(origin, new Listing.Request("any", "", "", token, PAGE_ENTRIES), StoreRig.deadline());
+        if (throttlesLaterPages && !token.isEmpty()) {
+            throw new OriginFailure("it throttles", true);
+        }
+        Page page = list(origin, new Listing.Request("any", "", "", token, PAGE_ENTRIES), StoreRig.deadline());
+        return endsWalksEarly && !token.isEmpty() ? new Page(page.entries(), Optional.empty()) : page;
     }
 
     /** What S3 lists of these sorted keys. */
@@ -87,8 +105,8 @@ final class FakeOrigin implements OriginClient {
                 .filter(entry -> entry.compareTo(request.after()) > 0);
     }
 
-    private static Entry entryOf(String key, ByteString bytes) {
-        return new Entry(key, false, bytes.size(), Etag.of(bytes), DATE);
+    private Entry entryOf(String key, ByteString bytes) {
+        return new Entry(key, false, bytes.size(), Etag.of(bytes), dates.getOrDefault(key, DATE));
     }
 
     private void requireUp() throws OriginFailure {

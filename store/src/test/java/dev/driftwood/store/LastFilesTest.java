@@ -1,9 +1,16 @@
 package dev.driftwood.store;
 
+import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.replication.FileHoldings;
 import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.listing.DeletedObjects;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +88,34 @@ class LastFilesTest extends StoreScenario {
         put(new byte[1]);
         rig.ageEverything();
         eventually().until(() -> outsider.groups().files().lost() == 0);
+    }
+
+    @Test
+    void aKeptDeleteDoesNotKeepALostFileCounted() throws IOException {
+        var photo = ObjectName.of("photos", "cat");
+        rig.keepReplaced = Duration.ofSeconds(1);
+        rig.keepDeleted = Duration.ofDays(1);
+        outsider = rig.restart(outsider);
+        rig.setRoster(ids(outsider));
+        outsider.store().createBucket(photo.bucket(), deadline());
+        outsider.store()
+                .write(
+                        new Mutation.Put(photo, ByteString.copyFrom(CONTENT), Metadata.NONE, Condition.ALWAYS),
+                        deadline());
+        outsider.store().write(new Mutation.Delete(photo, Condition.ALWAYS), deadline());
+        Files.delete(outsider.files().getFirst().toPath());
+        DeletedObjects kept = outsider.store()
+                .listings()
+                .deletedAfter(
+                        outsider.store().bucket(photo.bucket(), deadline()).orElseThrow(), 0);
+        assertThat(kept.find(photo.key(), deadline())).isPresent();
+
+        outsider.groups().lead();
+        outsider.store().start();
+
+        eventually()
+                .until(() -> kept.find(photo.key(), deadline()).isEmpty()
+                        && outsider.groups().files().lost() == 0);
     }
 
     @Test

@@ -3,60 +3,37 @@ package dev.driftwood.store;
 import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.deadline;
 import static dev.driftwood.store.StoreRig.random;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
-import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
-import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.wire.CopyPass;
 import dev.driftwood.store.wire.OriginRecord;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A bucket that follows an origin, on real stores. */
-class OriginTest extends StoreScenario {
-    private static final String BUCKET = "photos";
-    private static final OriginRecord RECORD =
-            OriginRecord.newBuilder().setEndpoint("http://old").setBucket("old").build();
-
-    private final FakeOrigin origin = new FakeOrigin();
-    private List<Node> nodes;
-    private ObjectStore store;
-
-    @BeforeEach
-    void follow() {
-        nodes = List.of(a, b, c, outsider);
-        nodes.forEach(node -> node.store().origins().readWith(origin, () -> false));
-        store = outsider.store();
-        store.createBucket(BUCKET, deadline());
-        store.origins().settings().set(BUCKET, RECORD, deadline());
-    }
-
+/** Reads, writes and listings in a bucket that follows an origin. */
+class OriginTest extends OriginScenario {
     @Test
     void aCrowdSharesItsDownloadAndTheCopyKeepsItsEtagDateAndMetadata() {
         ByteString bytes = ByteString.copyFrom(random(MIB + 1));
@@ -184,7 +161,7 @@ class OriginTest extends StoreScenario {
 
         OriginRecord ended =
                 store.origins().settings().describe(BUCKET, deadline()).orElseThrow();
-        store.origins().settings().finish(BUCKET, ended, deadline());
+        store.origins().settings().finish(BUCKET, ended, 0, deadline());
         store.origins().settings().set(BUCKET, RECORD, deadline());
         a.groups().lead();
         a.store().origins().start();
@@ -283,6 +260,26 @@ class OriginTest extends StoreScenario {
         keys.forEach(key -> assertThat(read(key)).isEqualTo(Optional.ofNullable(model.get(key))));
     }
 
+    @Test
+    void aPageLooksIntoFewMoreThinnedFoldersThanItShows() {
+        List<String> folders =
+                IntStream.range(10, 40).mapToObj(i -> "f" + i + "/").toList();
+        folders.forEach(folder -> {
+            origin.put(folder + "kept", "old");
+            origin.put(folder + "deleted", "old");
+            delete(folder + "deleted");
+        });
+        origin.pageEntries = folders.size();
+        var asked = new AtomicInteger();
+        origin.beforeList = _ -> asked.incrementAndGet();
+
+        Listing page = store.list(new Listing.Request(BUCKET, "", "/", "", 3), deadline());
+
+        assertThat(page.commonPrefixes()).isEqualTo(folders.subList(0, 3));
+        assertThat(asked.get()).isLessThan(folders.size() / 2);
+        assertThat(list("", "/", 1000)).isEqualTo(folders);
+    }
+
     /** Reads a key of the origin's, and runs the rival once the origin has found the object. */
     private Optional<String> readDuring(String key, Consumer<String> rival) {
         origin.put(key, "old");
@@ -294,39 +291,5 @@ class OriginTest extends StoreScenario {
         assertThatThrownBy(call::run)
                 .isInstanceOf(StoreException.Unavailable.class)
                 .hasCauseInstanceOf(OriginFailure.class);
-    }
-
-    private List<String> list(String prefix, String delimiter, int limit) {
-        var all = new ArrayList<String>();
-        for (Optional<String> after = Optional.of(""); after.isPresent(); ) {
-            Listing page = store.list(new Listing.Request(BUCKET, prefix, delimiter, after.get(), limit), deadline());
-            List<String> entries = Stream.concat(
-                            page.objects().stream().map(object -> object.name().key()), page.commonPrefixes().stream())
-                    .sorted()
-                    .toList();
-            assertThat(entries).hasSizeLessThanOrEqualTo(limit);
-            all.addAll(entries);
-            after = page.next();
-        }
-        return all;
-    }
-
-    private Optional<String> read(String key) {
-        return store.open(name(key), deadline()).map(_ -> new String(a.read(name(key)), UTF_8));
-    }
-
-    private boolean put(String key, String text, Condition condition) {
-        return store.write(
-                        new Mutation.Put(name(key), ByteString.copyFromUtf8(text), Metadata.NONE, condition),
-                        deadline())
-                instanceof WriteResult.Written;
-    }
-
-    private void delete(String key) {
-        store.write(new Mutation.Delete(name(key), Condition.ALWAYS), deadline());
-    }
-
-    private static ObjectName name(String key) {
-        return ObjectName.of(BUCKET, key);
     }
 }

@@ -36,12 +36,16 @@ abstract class StoreScenario {
     @BeforeEach
     void startNodes() throws IOException {
         rig = new StoreRig(folder);
+        configure();
         a = rig.add("r0");
         b = rig.add("r1");
         c = rig.add("r2");
         outsider = rig.add("r2");
         rig.setRoster(ids(a, b, c));
     }
+
+    /** Before any node starts. */
+    void configure() {}
 
     @AfterEach
     void stopNodes() throws IOException {

@@ -87,12 +87,22 @@ public record OriginEndpoints(ObjectStore store, S3OriginClient client, Credenti
         }
         try {
             var _ = client.list(origin, new Listing.Request(bucket, "", "", "", 1), Api.deadline());
+            OriginRecord saved = store.origins()
+                    .settings()
+                    .set(bucket, origin, Api.deadlineOfASweep())
+                    .orElseThrow(() -> BucketEndpoints.noSuchBucket(call));
+            // Whoever asks for the rest takes "done" to cover all that the origin has by now.
+            if (origin.getCopiesRest()
+                    && saved.getIsDone()
+                    && !store.origins().isAsItWasCopied(bucket, saved, origin, Api.transferDeadline())) {
+                throw ErrorCode.PRECONDITION_FAILED.because(
+                        "The copy from this origin ended before this request, and the origin may have"
+                                + " changed since. Nothing more is copied. To copy what it has now, remove the origin and follow it again, which"
+                                + " brings back the keys that were deleted here.");
+            }
         } catch (OriginFailure failure) {
             throw (failure.mayPass() ? ErrorCode.ORIGIN_UNAVAILABLE : ErrorCode.INVALID_ARGUMENT)
                     .because("The origin cannot be listed: " + failure.getMessage() + ".");
-        }
-        if (!store.origins().settings().set(bucket, origin, Api.deadlineOfASweep())) {
-            throw BucketEndpoints.noSuchBucket(call);
         }
         return status(bucket);
     }

@@ -52,7 +52,7 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
     private static final List<String> PLAIN_SECTIONS = List.of(KEYS, PRESETS, TRIGGERS);
 
     /** A setting of each bucket that a restore has made. It names the backup, so a repeat can tell its own buckets. */
-    private static final String RESTORED_FROM = "restored-from";
+    static final String RESTORED_FROM = "restored-from";
 
     /** Another, from before its rules begin to delete. A repeat must not miss what they have deleted. */
     private static final String HAS_ITS_OBJECTS = "restored-objects";
@@ -94,7 +94,7 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                 .forEach(bucket -> entries.add(new Entry(
                         BUCKETS,
                         bucket.name(),
-                        bucket.value().toBuilder()
+                        BucketVersioning.dated(bucket).toBuilder()
                                 .removeSettings(BucketOrigins.SETTING)
                                 .build()
                                 .toByteString(),
@@ -122,7 +122,15 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                                 .build()
                                 .toByteString(),
                         "")));
-        return Json.response(200, Map.of("cluster", maps.current().cluster(), "entries", entries));
+        return Json.response(
+                200,
+                Map.of(
+                        "cluster",
+                        maps.current().cluster(),
+                        "entries",
+                        entries,
+                        "following",
+                        BucketOrigins.followedIn(catalog).keySet()));
     }
 
     private Response module(String hash) throws RequestFailure {

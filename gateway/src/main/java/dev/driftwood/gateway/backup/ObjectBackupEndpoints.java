@@ -66,7 +66,8 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                                 "GET",
                                 "/v1/backup/versions/{bucket}",
                                 BackupRequests.inBackground(this::list))
-                        .accepting(AcceptedInputs.NONE.withParameters("prefix", "after", "before", "one_key"))
+                        .accepting(
+                                AcceptedInputs.NONE.withParameters("prefix", "after", "before", "one_key", "here_only"))
                         .openTo(Endpoint.Audience.ANY_KEY),
                 Endpoint.of(
                                 "restore_version",
@@ -105,7 +106,11 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                 ? store.versioning().before(ObjectName.of(keys.bucket(), keys.after()), before, PAGE_VERSIONS, deadline)
                 : store
                         .versioning()
-                        .list(keys, before == 0 ? OptionalLong.empty() : OptionalLong.of(before), deadline)
+                        .list(
+                                query.has("here_only") ? store.listings()::listShards : store::list,
+                                keys,
+                                before == 0 ? OptionalLong.empty() : OptionalLong.of(before),
+                                deadline)
                         .stream()
                         .flatMap(entry -> entry.version().stream())
                         .toList();
@@ -129,8 +134,11 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                                 listed.getLast().place().firstNumber()));
     }
 
-    /** If a key's latest version has gone since it was listed, the one that is latest now stands in for it. */
+    /** If a key's latest version has gone since it was listed, the one that is latest now stands in for it. One at an origin stays as it is listed. */
     private Optional<ObjectVersion> withMetadata(ObjectVersion listed, Deadline deadline) {
+        if (listed.version() == ObjectVersion.NOT_COPIED) {
+            return Optional.of(listed);
+        }
         Optional<ObjectVersion> found = store.versioning()
                 .open(listed.name(), listed.place().id(), deadline)
                 .filter(version -> listed.place().isLatest()

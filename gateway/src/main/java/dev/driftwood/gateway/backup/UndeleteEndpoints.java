@@ -2,6 +2,7 @@ package dev.driftwood.gateway.backup;
 
 import static dev.driftwood.gateway.backup.ObjectBackupEndpoints.number;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Json;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -10,12 +11,16 @@ import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.BucketSettings;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.listing.DeletedObjects;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.wire.OriginRecord;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,7 +31,18 @@ public record UndeleteEndpoints(ObjectStore store) {
 
     record Deleted(VersionDescription version, long lastDeleted) {}
 
-    record Page(List<Deleted> objects, boolean more, String after, long droppedMillis) {}
+    /**
+     * @param droppedMillis deletes up to this date may not be kept
+     * @param uncopiedMillis objects that writes displaced at an origin up to this date may never have been copied
+     * @param unmarkedMillis a key's first version up to this date may have displaced one without saying so
+     */
+    record Page(
+            List<Deleted> objects,
+            boolean more,
+            String after,
+            long droppedMillis,
+            long uncopiedMillis,
+            long unmarkedMillis) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -48,8 +64,38 @@ public record UndeleteEndpoints(ObjectStore store) {
         List<Deleted> objects = page.objects().stream()
                 .map(each -> new Deleted(VersionDescription.of(each.version()), each.lastDeleted()))
                 .toList();
+        Deadline deadline = Api.transferDeadline();
+        OriginRecord origin =
+                store.origins().settings().last(call.variable(), deadline).orElse(OriginRecord.getDefaultInstance());
         return Json.response(
-                200, new Page(objects, page.next().isPresent(), page.next().orElse(""), page.droppedMillis()));
+                200,
+                new Page(
+                        objects,
+                        page.next().isPresent(),
+                        page.next().orElse(""),
+                        notKeptUntil(
+                                BackupRequests.requireBucket(store, call.variable(), deadline),
+                                page.droppedMillis(),
+                                deadline),
+                        Math.max(origin.getLacksUntilMillis(), origin.getUpgradedMillis()),
+                        origin.getUpgradedMillis()));
+    }
+
+    /**
+     * A backup has no kept deletes, and a delete that has left a version needs none.
+     *
+     * @param droppedMillis as the shards know it, which is of all their buckets together
+     */
+    private long notKeptUntil(Bucket bucket, long droppedMillis, Deadline deadline) {
+        boolean isRestored = new BucketSettings(store.catalog())
+                .get(bucket.name(), CatalogBackupEndpoints.RESTORED_FROM, deadline)
+                .isPresent();
+        return Math.min(
+                Math.max(droppedMillis, isRestored ? bucket.created().toEpochMilli() : 0),
+                store.versioning()
+                        .enabledSince(bucket.name(), deadline)
+                        .map(Instant::toEpochMilli)
+                        .orElse(Long.MAX_VALUE));
     }
 
     /** A send may arrive long after its client has given up. So it names the key's last delete or newest version, and undoes nothing later. */

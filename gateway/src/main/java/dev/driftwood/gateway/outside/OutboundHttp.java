@@ -42,8 +42,6 @@ public final class OutboundHttp implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 2048;
 
     private static final int MAX_CONNECTIONS_TO_A_HOST = 1024;
-    private static final int MAX_REPLY_HEADERS = 100;
-    private static final int MAX_LINE_BYTES = 8 << 10;
     private static final RequestConfig PLAIN = RequestConfig.custom()
             .setAuthenticationEnabled(false)
             .setProtocolUpgradeEnabled(false)
@@ -59,6 +57,14 @@ public final class OutboundHttp implements AutoCloseable {
         }
     }
 
+    /** How large the head of a reply may be. */
+    public record ReplyLimits(int headers, int lineBytes) {
+        static final ReplyLimits USUAL = new ReplyLimits(100, 8 << 10);
+
+        /** For another store, whose objects may have as many headers as a put here can bring. */
+        public static final ReplyLimits OF_A_STORE = new ReplyLimits(1200, 16 << 10);
+    }
+
     /** A host has an address that no request may go to. */
     public static final class ForbiddenAddress extends UnknownHostException {}
 
@@ -68,12 +74,18 @@ public final class OutboundHttp implements AutoCloseable {
     }
 
     private final AllowedHosts hosts;
+    private final ReplyLimits limits;
     private final Predicate<InetSocketAddress> isOwnPort;
 
     /** It has a thread, and loads the trusted certificates, so a node that calls nobody does not make it. */
     private @Nullable CloseableHttpClient http;
 
     public OutboundHttp(AllowedHosts hosts, Predicate<InetSocketAddress> isOwnPort) {
+        this(hosts, isOwnPort, ReplyLimits.USUAL);
+    }
+
+    public OutboundHttp(AllowedHosts hosts, Predicate<InetSocketAddress> isOwnPort, ReplyLimits limits) {
+        this.limits = limits;
         this.hosts = hosts;
         this.isOwnPort = isOwnPort;
     }
@@ -129,9 +141,9 @@ public final class OutboundHttp implements AutoCloseable {
     }
 
     /** The library throws unchecked exceptions too, as for a malformed status line, or a request that is cancelled as it connects. */
-    private static String whyBroken(Exception failure) {
+    private String whyBroken(Exception failure) {
         String why = failure instanceof MessageConstraintException
-                ? "a reply needs a status, and at most " + MAX_REPLY_HEADERS + " headers of " + MAX_LINE_BYTES
+                ? "a reply needs a status, and at most " + limits.headers() + " headers of " + limits.lineBytes()
                         + " bytes"
                 : failure.getClass().getSimpleName();
         return "It could not be reached, or broke off (" + why + ").";
@@ -155,9 +167,9 @@ public final class OutboundHttp implements AutoCloseable {
                             .build())
                     .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
                             .http1Config(Http1Config.custom()
-                                    .setMaxHeaderCount(MAX_REPLY_HEADERS)
+                                    .setMaxHeaderCount(limits.headers())
                                     .setMaxEmptyLineCount(1)
-                                    .setMaxLineLength(MAX_LINE_BYTES)
+                                    .setMaxLineLength(limits.lineBytes())
                                     .build())
                             .build());
             http = HttpClients.custom()

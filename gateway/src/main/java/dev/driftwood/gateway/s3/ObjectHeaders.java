@@ -12,6 +12,9 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -99,14 +102,14 @@ final class ObjectHeaders {
     static Response describe(Response response, ObjectVersion object, RequestTarget target) throws RequestFailure {
         object.metadata().user().forEach((name, value) -> {
             if (isHeader(name)) {
-                response.with(name, value);
+                response.with(name, sendable(value));
             }
         });
         if (object.metadata().user().containsKey(Tags.ATTRIBUTE)) {
             response.with(Tags.COUNT_HEADER, Tags.of(object.metadata()).pairs().size());
         }
         VersionIds.name(response, object.place().id())
-                .with("Content-Type", object.metadata().contentType())
+                .with("Content-Type", sendable(object.metadata().contentType()))
                 .with("ETag", EntityTags.quote(object.etag()))
                 .with("Last-Modified", HttpDates.format(object.modified()))
                 .with("Accept-Ranges", "bytes")
@@ -121,6 +124,13 @@ final class ObjectHeaders {
             }
         }
         return response;
+    }
+
+    /** A copy from an origin may have bytes that no header can carry. S3 gives such a value as an encoded word of RFC 2047. */
+    private static String sendable(String value) {
+        return HttpHeaderValidationUtil.validateValidHeaderValue(value) < 0
+                ? value
+                : "=?UTF-8?B?" + Base64.getEncoder().encodeToString(value.getBytes(StandardCharsets.ISO_8859_1)) + "?=";
     }
 
     static Response describe(Response response, WriteResult.Written written) {

@@ -18,6 +18,9 @@ import java.util.TreeMap;
  *
  * <p>SeaweedFS lists a folder as if a slash were the lowest byte, so {@code a/z} comes before {@code a-b}. There a page lacks the folders
  * that it has passed too early, and the keys that it has yet to reach. Both can be named from the ends of the page, and are listed apart.
+ *
+ * <p>From a place in {@code a/}, MinIO counts keys such as {@code a-b} against its limit, and then leaves keys out without a
+ * word. So no request to a store that lists in order has a place in a folder below its prefix.
  */
 final class OriginListing {
 
@@ -48,8 +51,8 @@ final class OriginListing {
             if (BY_UTF8.compare(after, prefix) < 0) {
                 var _ = add(prefix, "");
             }
-        } else if (add(
-                prefix, folderOf(after).map(folder -> folder + LAST_CHARACTER).orElse(after))) {
+        } else if (addFrom(
+                folderOf(after).map(folder -> folder + LAST_CHARACTER).orElse(after))) {
             // From a place in the folder that a prefix names, SeaweedFS never leaves that folder.
             if (after.startsWith(prefix + "/")) {
                 var _ = add(prefix, prefix + "." + LAST_CHARACTER);
@@ -67,15 +70,44 @@ final class OriginListing {
                 end);
     }
 
+    /** Lists the rest of each folder that the place lies in, the innermost first. Returns whether the store puts folders first. */
+    private boolean addFrom(String place) throws IOException {
+        String from = place;
+        for (int slash = place.lastIndexOf('/');
+                slash >= request.prefix().length();
+                slash = place.lastIndexOf('/', slash - 1)) {
+            if (add(place.substring(0, slash + 1), from)) {
+                return startAgainFrom(place);
+            } else if (end.isPresent()) {
+                return false;
+            }
+            // The first name after the folder. A listing from there leaves that very name out.
+            from = place.substring(0, slash) + (char) ('/' + 1);
+            keep(source.list(from, "", "", 1));
+        }
+        return add(request.prefix(), from) && (from.equals(place) || startAgainFrom(place));
+    }
+
+    private boolean startAgainFrom(String place) throws IOException {
+        entries.clear();
+        end = Optional.empty();
+        return add(request.prefix(), place);
+    }
+
+    /** Returns the reply's entries, whether they are wanted or not. */
+    private List<Entry> keep(Reply reply) {
+        List<Entry> page = reply.page().entries().stream().map(this::rolledUp).toList();
+        page.stream().filter(this::isWanted).forEach(entry -> entries.put(entry.key(), entry));
+        return page;
+    }
+
     /** Returns whether the store puts folders first. */
     private boolean add(String prefix, String startAfter) throws IOException {
         // MinIO can count keys before the place against a small limit, and then says that none follow.
         int limit = startAfter.isEmpty() ? request.limit() : MAX_ENTRIES;
         for (String token = ""; ; ) {
             Reply reply = source.list(prefix, startAfter, token, limit);
-            List<Entry> page =
-                    reply.page().entries().stream().map(this::rolledUp).toList();
-            page.stream().filter(this::isWanted).forEach(entry -> entries.put(entry.key(), entry));
+            List<Entry> page = keep(reply);
             if (reply.page().next().isEmpty()) {
                 return reply.putsFoldersFirst();
             }

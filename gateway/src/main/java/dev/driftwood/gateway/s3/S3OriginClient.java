@@ -19,6 +19,7 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.origin.OriginClient;
 import dev.driftwood.store.wire.OriginRecord;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -48,7 +49,12 @@ import org.apache.hc.core5.http.Header;
 public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSource clock) implements OriginClient {
 
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
-    private static final int MAX_METADATA_BYTES = 32 << 10;
+    /** As much as the headers of a put can bring. */
+    private static final int MAX_METADATA_BYTES = 16 << 10;
+
+    /** Ten of the longest tags, with every byte escaped. */
+    private static final int MAX_TAGS_BYTES = 48 << 10;
+
     private static final String TOKEN = "continuation-token";
     private static final Pattern MD5 = Pattern.compile("\\p{XDigit}{32}");
     private static final Pattern ETAG = Pattern.compile("[!#-~]{1,128}");
@@ -128,20 +134,28 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
                 && !reply.header("x-amz-server-side-encryption").orElse("").startsWith("aws:kms");
         Metadata metadata = metadataOf(reply);
         if (!reply.header(Tags.COUNT_HEADER).orElse("0").equals("0")) {
-            metadata = metadata.with(Map.of(Tags.ATTRIBUTE, tagsOf(origin, key).encode()));
+            metadata = metadata.with(Map.of(Tags.ATTRIBUTE, tagsOf(origin, key)));
         }
-        if (ObjectHeaders.heapBytes(metadata) > MAX_METADATA_BYTES) {
+        if (ObjectHeaders.withoutNotes(metadata).entrySet().stream()
+                                .mapToInt(entry -> entry.getKey().length()
+                                        + entry.getValue().length())
+                                .sum()
+                        > MAX_METADATA_BYTES
+                || metadata.user().getOrDefault(Tags.ATTRIBUTE, "").length() > MAX_TAGS_BYTES) {
             throw new OriginFailure("its object has more metadata than one here may", false);
         }
         return Optional.of(
                 new Download(size, etag, Optional.of(etag).filter(_ -> isMd5), modified.get(), metadata, reply.body()));
     }
 
-    private static Metadata metadataOf(OriginReply reply) {
+    private static Metadata metadataOf(OriginReply reply) throws OriginFailure {
         var kept = new HashMap<String, String>();
         for (Header header : reply.http().getHeaders()) {
             String name = header.getName().toLowerCase(Locale.ROOT);
             if (name.startsWith(ObjectHeaders.USER_PREFIX) || ObjectHeaders.isStandard(name)) {
+                if (HttpHeaderValidationUtil.validateToken(name) >= 0) {
+                    throw new OriginFailure("its object has metadata whose name no header may have", false);
+                }
                 kept.merge(name, header.getValue(), (first, next) -> first + "," + next);
             }
         }
@@ -149,14 +163,16 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
         return new Metadata(contentType == null ? Metadata.NONE.contentType() : contentType, kept);
     }
 
-    private Tags tagsOf(OriginRecord origin, String key) throws IOException {
-        return new Tags(send(origin, "/" + PercentEncoding.encodePath(key) + "?tagging=", LONGEST_SILENCE)
-                .document("Tagging")
-                .all("TagSet")
-                .stream()
-                .flatMap(set -> set.all("Tag").stream())
-                .map(tag -> new RequestTarget.Parameter(textOf(tag, "Key"), textOf(tag, "Value")))
-                .toList());
+    @Override
+    public String tagsOf(OriginRecord origin, String key) throws OriginFailure {
+        return guarded(() -> new Tags(send(origin, "/" + PercentEncoding.encodePath(key) + "?tagging=", LONGEST_SILENCE)
+                        .document("Tagging")
+                        .all("TagSet")
+                        .stream()
+                        .flatMap(set -> set.all("Tag").stream())
+                        .map(tag -> new RequestTarget.Parameter(textOf(tag, "Key"), textOf(tag, "Value")))
+                        .toList())
+                .encode());
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,13 +24,15 @@ class OriginListingTest {
     void pagesAreWholeAndInTheOrderOfBytesWhicheverOrderTheStoreHas() throws IOException {
         var random = new Random(78);
         for (int round = 0; round < 2000; round++) {
-            List<String> keys = Stream.generate(() -> word(random, 1 + random.nextInt(5)) + "k")
+            List<String> keys = Stream.generate(
+                            () -> word(random, 1 + random.nextInt(5)) + (random.nextInt(4) == 0 ? "0" : "k"))
                     .limit(60)
                     .toList();
             String prefix = word(random, random.nextInt(2));
             String delimiter = random.nextBoolean() ? "/" : "";
             String first = word(random, random.nextInt(4));
-            OriginListing.Source source = store(keys, delimiter, random.nextBoolean());
+            OriginListing.Source source =
+                    random.nextInt(3) == 0 ? likeMinio(keys, delimiter) : store(keys, delimiter, random.nextBoolean());
 
             var listed = new ArrayList<String>();
             for (Optional<String> after = Optional.of(first); after.isPresent(); ) {
@@ -46,6 +49,23 @@ class OriginListingTest {
                             .sorted()
                             .toList());
         }
+    }
+
+    /** From a place in a folder that has earlier neighbours, it gives only some of what follows, and says that this is all. */
+    private static OriginListing.Source likeMinio(List<String> keys, String delimiter) {
+        OriginListing.Source sound = store(keys, delimiter, false);
+        return (prefix, startAfter, token, limit) -> {
+            OriginListing.Reply reply = sound.list(prefix, startAfter, token, limit);
+            boolean countsNeighbours = IntStream.range(prefix.length(), startAfter.length())
+                    .filter(i -> startAfter.charAt(i) == '/')
+                    .mapToObj(i -> startAfter.substring(0, i))
+                    .anyMatch(name ->
+                            keys.stream().anyMatch(key -> key.startsWith(name + "-") || key.startsWith(name + ".")));
+            return countsNeighbours
+                    ? new OriginListing.Reply(
+                            new Page(reply.page().entries().stream().skip(1).toList(), Optional.empty()), false)
+                    : reply;
+        };
     }
 
     private static OriginListing.Source store(List<String> keys, String delimiter, boolean putsFoldersFirst) {
@@ -78,8 +98,8 @@ class OriginListingTest {
     }
 
     private static String word(Random random, int length) {
-        return random.ints(length, 0, 5)
-                .mapToObj(i -> "-./ab".substring(i, i + 1))
+        return random.ints(length, 0, 6)
+                .mapToObj(i -> "-./0ab".substring(i, i + 1))
                 .collect(Collectors.joining());
     }
 }

@@ -6,6 +6,7 @@ import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,6 +68,19 @@ public record BucketLifecycle(
 
     String prefixOf(LifecycleRule rule) {
         return bucket + "/" + rule.getPrefix();
+    }
+
+    /** Whether the rule can expire any current version by this time. */
+    public static boolean mayExpireByNow(LifecycleRule rule, Instant now) {
+        return hasDatePassed(rule, now) || rule.hasExpireAfterDays();
+    }
+
+    /** For an object under the rule's prefix that no shard has, and so by a wall clock alone. */
+    public static boolean seemsToExpire(LifecycleRule rule, long size, Instant modified, Instant now) {
+        return fits(rule, size)
+                && (hasDatePassed(rule, now)
+                        || (rule.hasExpireAfterDays()
+                                && Duration.between(modified, now).toDays() >= rule.getExpireAfterDays()));
     }
 
     static boolean hasDatePassed(LifecycleRule rule, Instant now) {

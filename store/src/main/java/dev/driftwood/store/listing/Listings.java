@@ -125,7 +125,8 @@ public final class Listings implements PageSource, AutoCloseable {
         return withOrigins.apply(this::listShards).list(request, deadline);
     }
 
-    private Listing listShards(Listing.Request request, Deadline deadline) {
+    /** Without what is only at an origin. */
+    public Listing listShards(Listing.Request request, Deadline deadline) {
         renewLeaseIfIndexed(request.bucket(), deadline);
         return indexes.readyFor(request.bucket() + "/" + request.prefix()).isPresent()
                 ? lister.list(request, deadline)

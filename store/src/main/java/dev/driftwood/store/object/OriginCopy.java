@@ -1,5 +1,6 @@
 package dev.driftwood.store.object;
 
+import dev.driftwood.store.wire.OriginRecord;
 import java.util.Optional;
 
 /**
@@ -7,7 +8,7 @@ import java.util.Optional;
  *
  * @param md5 in hex, if the origin has told it
  */
-public record OriginCopy(long origin, Optional<String> md5, boolean firesTriggers) {
+public record OriginCopy(OriginRecord origin, Optional<String> md5) {
 
     public void check(String receivedMd5) {
         if (md5.filter(told -> !told.equalsIgnoreCase(receivedMd5)).isPresent()) {

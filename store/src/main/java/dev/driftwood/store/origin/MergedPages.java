@@ -14,6 +14,7 @@ import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.wire.OriginRecord;
 import dev.driftwood.store.wire.Versioning;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +38,11 @@ final class MergedPages {
 
     /** Each holds a few megabytes at most. */
     private static final int PAGES_AT_ONCE = 8;
+
+    private static final int FOLDERS_AT_ONCE = 8;
+
+    /** Most folders show an object at once. */
+    private static final int FIRST_LOOK_INTO_A_FOLDER = 16;
 
     private final Origins.Node node;
     private final Origins origins;
@@ -53,10 +60,12 @@ final class MergedPages {
                 return shards.list(request, deadline);
             }
             Listing page = inAPlace(new Merge(shards, origin.get(), deadline), request);
-            // The deletes are forgotten once the bucket has stopped following.
+            // Once the bucket has stopped following, deletes leave no row and the rows go. Other nodes may know that
+            // before a lease ends.
             return node.settings()
-                            .followed(request.bucket(), deadline)
-                            .filter(now -> now.getId() == origin.get().getId())
+                            .describe(request.bucket(), deadline)
+                            .filter(now -> !now.getIsDone()
+                                    && now.getId() == origin.get().getId())
                             .isPresent()
                     ? page
                     : over(shards).list(request, deadline);
@@ -136,16 +145,42 @@ final class MergedPages {
                     .filter(entry -> !entries.containsKey(entry.key()))
                     .toList();
             Set<String> deleted = deletedAmong(onlyThere, request);
+            var thinned = new ArrayList<String>();
             for (OriginClient.Entry entry : onlyThere) {
                 if (!entry.isPrefix()) {
                     versionOf(request.bucket(), entry)
                             .filter(_ -> !deleted.contains(entry.key()))
                             .ifPresent(version -> entries.put(entry.key(), Optional.of(version)));
-                } else if (!deleted.contains(entry.key()) || hasAnObject(request.bucket(), entry.key())) {
+                } else if (deleted.contains(entry.key())) {
+                    thinned.add(entry.key());
+                } else {
                     entries.put(entry.key(), Optional.empty());
                 }
             }
-            return end;
+            return addUnlessEmpty(thinned, request, entries).or(() -> end);
+        }
+
+        /** For folders that deletes may have emptied. If the page is full or its time is up before the last, it ends there, and says where. */
+        private Optional<String> addUnlessEmpty(
+                List<String> folders, Listing.Request request, NavigableMap<String, Optional<ObjectVersion>> entries) {
+            for (int from = 0; from < folders.size(); from += FOLDERS_AT_ONCE) {
+                if (from > 0) {
+                    String last = folders.get(from - 1);
+                    if (toFill.hasPassed() || entries.headMap(last, true).size() >= request.limit()) {
+                        entries.tailMap(last, false).clear();
+                        return Optional.of(last);
+                    }
+                }
+                folders.stream()
+                        .skip(from)
+                        .limit(FOLDERS_AT_ONCE)
+                        .gather(Gatherers.mapConcurrent(
+                                FOLDERS_AT_ONCE,
+                                folder -> Optional.of(folder).filter(_ -> hasAnObject(request.bucket(), folder))))
+                        .flatMap(Optional::stream)
+                        .forEach(folder -> entries.put(folder, Optional.empty()));
+            }
+            return Optional.empty();
         }
 
         /** The keys that have been deleted here, and the common prefixes that have such a key. */
@@ -172,11 +207,17 @@ final class MergedPages {
             return deleted;
         }
 
-        private boolean hasAnObject(String bucket, String folder) throws OriginFailure {
+        private boolean hasAnObject(String bucket, String folder) {
             NavigableMap<String, Optional<ObjectVersion>> found = new TreeMap<>(BY_UTF8);
             Optional<String> after = Optional.of("");
-            while (after.isPresent() && found.isEmpty()) {
-                after = addStretch(new Listing.Request(bucket, folder, "", after.get(), Listing.MAX_ENTRIES), found);
+            try {
+                for (int limit = FIRST_LOOK_INTO_A_FOLDER;
+                        after.isPresent() && found.isEmpty();
+                        limit = Listing.MAX_ENTRIES) {
+                    after = addStretch(new Listing.Request(bucket, folder, "", after.get(), limit), found);
+                }
+            } catch (OriginFailure failure) {
+                throw failure.asUnavailable();
             }
             return !found.isEmpty();
         }

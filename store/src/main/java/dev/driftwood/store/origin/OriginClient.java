@@ -2,10 +2,13 @@ package dev.driftwood.store.origin;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.wire.ListedAtOrigin;
 import dev.driftwood.store.wire.OriginRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,13 +36,30 @@ public interface OriginClient {
     }
 
     /** An object, or a common prefix, which has only a key. */
-    record Entry(String key, boolean isPrefix, long size, String etag, Instant modified) {}
+    record Entry(String key, boolean isPrefix, long size, String etag, Instant modified) {
+
+        ListedAtOrigin asListed() {
+            return ListedAtOrigin.newBuilder()
+                    .setEtag(etag)
+                    .setSize(size)
+                    .setModifiedMillis(modified.toEpochMilli())
+                    .build();
+        }
+
+        long hash() {
+            return KeyHash.of(String.join("\n", key, etag, Long.toString(size), modified.toString()))
+                    .value();
+        }
+    }
 
     /** @param next where to go on, if there may be more */
     record Page(List<Entry> entries, Optional<String> next) {}
 
     /** Empty only if the origin has said that its bucket has no such key. */
     Optional<Download> get(OriginRecord origin, String key) throws OriginFailure;
+
+    /** As {@link MetadataRules#TAGS} has them. They change without a trace in any listing. */
+    String tagsOf(OriginRecord origin, String key) throws OriginFailure;
 
     /** The entries that follow the request's place, {@link #BY_UTF8}, up to the key that is the page's {@code next}. Its limit is a hint. */
     Page list(OriginRecord origin, Listing.Request request, Deadline deadline) throws OriginFailure;

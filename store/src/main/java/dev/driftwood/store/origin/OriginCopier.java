@@ -3,11 +3,9 @@ package dev.driftwood.store.origin;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
-import dev.driftwood.replication.Replica;
-import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.object.Condition;
-import dev.driftwood.store.object.InvalidNameException;
+import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -18,11 +16,11 @@ import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.upkeep.ByteRateLimiter;
 import dev.driftwood.store.wire.CopyPass;
 import dev.driftwood.store.wire.CopyProgress;
+import dev.driftwood.store.wire.Displaced;
 import dev.driftwood.store.wire.FetchReply;
 import dev.driftwood.store.wire.FetchReply.Outcome;
-import dev.driftwood.store.wire.ListedAtOrigin;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.OriginRecord;
-import dev.driftwood.store.wire.Version;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -30,19 +28,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies the objects that nobody has asked for. The leader of the map's group walks through the origin's listing, and has the holders
  * fetch what is missing or differs. It repeats that until one whole pass finds nothing to do, which is the final comparison. Every step
- * may be repeated, so the next leader goes on from the last saved place, and two at once do no harm.
+ * may be repeated, so the next leader goes on from the last saved place, and two at once do no harm. A pass belongs to the request under
+ * which it began, since the origin may have been in use until the next.
  */
 final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
 
@@ -50,13 +50,11 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
 
     private static final Logger log = LoggerFactory.getLogger(OriginCopier.class);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(5);
-    private static final Duration TIME_FOR_AN_OBJECT = Duration.ofMinutes(10);
+
     private static final int MOST_FETCHES = 4096;
 
     /** How far a pass may run ahead of its slowest object. */
     private static final int MOST_UNCOUNTED = 4 * MOST_FETCHES;
-
-    private static final int FAILURES_KEPT = 100;
 
     private final Origins.Node node;
     private final Origins origins;
@@ -71,10 +69,10 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
 
     @Override
     public void run() {
-        boolean leads =
-                node.groups().replica(GroupId.MAP).filter(Replica::isLeader).isPresent();
+        boolean leads = node.leadsTheMap();
         if (leads) {
             node.store().catalog().renewIfQuick(node.patience());
+            upgradeRecords();
         }
         Map<String, OriginRecord> followed =
                 leads ? BucketOrigins.followedIn(node.store().catalog().lastKnown()) : Map.of();
@@ -86,12 +84,36 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
             }
         });
         followed.forEach((bucket, origin) -> {
-            if (origin.getCopiesRest() && !runs.containsKey(bucket)) {
+            if (origin.getCopiesRest() && origin.getRequest() != 0 && !runs.containsKey(bucket)) {
                 runs.computeIfAbsent(bucket, _ -> new Run(bucket, origin))
                         .thread
                         .start();
             }
         });
+    }
+
+    private void upgradeRecords() {
+        try {
+            node.settings().upgradeRecords(node.patience());
+        } catch (StoreException failure) {
+            log.debug("The records of origins are left to the next round: {}", failure.getMessage());
+        }
+    }
+
+    /** Whether the origin still lists exactly what the pass that ended the copy has seen. False too if that takes too long to tell. */
+    boolean isAsItWasCopied(String bucket, OriginRecord done, OriginRecord withKeys, Deadline deadline)
+            throws OriginFailure {
+        CopyPass last = progressOf(bucket, done, deadline).getLast();
+        long fingerprint = 0;
+        Optional<String> next = Optional.of("");
+        while (next.isPresent() && !deadline.hasPassed()) {
+            String token = next.get();
+            OriginClient.Page page = origins.ask(client -> client.walk(withKeys, token), deadline);
+            fingerprint +=
+                    page.entries().stream().mapToLong(OriginClient.Entry::hash).sum();
+            next = page.next();
+        }
+        return next.isEmpty() && last.getRequest() == done.getRequest() && last.getFingerprint() == fingerprint;
     }
 
     CopyProgress progressOf(String bucket, OriginRecord origin, Deadline deadline) {
@@ -129,7 +151,8 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
         });
     }
 
-    private record Uncounted(String token, OriginClient.Entry entry, CompletableFuture<FetchReply> reply) {}
+    private record Uncounted(
+            String token, OriginClient.Entry entry, Optional<KnownKey> here, CompletableFuture<FetchReply> reply) {}
 
     /** One pass, or what is left of it, on a thread of its own. */
     private final class Run {
@@ -155,6 +178,9 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
         private void run() {
             try {
                 progress.mergeFrom(progressOf(bucket, origin, node.patience())).clearError();
+                if (progress.getCurrent().getRequest() != origin.getRequest()) {
+                    progress.setCurrent(CopyPass.newBuilder().setRequest(origin.getRequest()));
+                }
                 String resumedAt = progress.getCurrent().getToken();
                 try {
                     walk();
@@ -176,22 +202,24 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
 
         private void walk() throws OriginFailure, InterruptedException {
             String counted = progress.getCurrent().getAfter();
+            String highest = "";
             for (Optional<String> next = Optional.of(progress.getCurrent().getToken()); next.isPresent(); ) {
                 String token = next.get();
                 OriginClient.Page page = origins.ask(client -> client.walk(origin, token), node.patience());
                 List<String> keys =
                         page.entries().stream().map(OriginClient.Entry::key).toList();
-                Map<String, Version> known = node.store()
-                        .listings()
-                        .knownKeys()
-                        .among(
-                                bucket,
-                                keys,
-                                origin.getId(),
-                                Deadline.after(node.clock(), ShardSweep.TIME_TO_SIT_OUT_A_CRASH));
+                if (page.next().isEmpty() && !token.isEmpty() && !areAllAfter(highest, Set.copyOf(keys))) {
+                    progress.getCurrentBuilder().setFoundDifferences(true);
+                }
+                highest = Stream.concat(Stream.of(highest), keys.stream())
+                        .max(OriginClient.BY_UTF8)
+                        .orElseThrow();
+                Map<String, KnownKey> known = node.knownAmong(
+                        bucket, keys, origin, Deadline.after(node.clock(), ShardSweep.TIME_TO_SIT_OUT_A_CRASH));
                 for (OriginClient.Entry entry : page.entries().subList(keys.indexOf(counted) + 1, keys.size())) {
                     await(() -> uncounted.size() < MOST_UNCOUNTED);
-                    uncounted.add(new Uncounted(token, entry, compare(entry, known.get(entry.key()))));
+                    Optional<KnownKey> here = Optional.ofNullable(known.get(entry.key()));
+                    uncounted.add(new Uncounted(token, entry, here, compare(entry, here)));
                 }
                 countAndSave();
                 next = page.next();
@@ -199,34 +227,57 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
             await(uncounted::isEmpty);
         }
 
-        private CompletableFuture<FetchReply> compare(OriginClient.Entry entry, @Nullable Version here)
-                throws InterruptedException {
-            if (here != null && (!here.getIsCopy() || OriginFetcher.isSame(here, entry.etag(), entry.size()))) {
-                return CompletableFuture.completedFuture(FetchReply.newBuilder()
-                        .setOutcome(here.getIsCopy() ? Outcome.ALREADY_COPIED : Outcome.CHANGED_HERE)
-                        .build());
+        /** MinIO can leave keys out of a page and call it the last, once it has forgotten the listing that a token names. */
+        private boolean areAllAfter(String place, Set<String> keys) throws OriginFailure {
+            for (Optional<String> next = Optional.of(place); next.isPresent(); ) {
+                var rest = new Listing.Request(bucket, "", "", next.get(), Listing.MAX_ENTRIES);
+                OriginClient.Page page =
+                        origins.ask(client -> client.list(origin, rest, node.patience()), node.patience());
+                if (!page.entries().stream().map(OriginClient.Entry::key).allMatch(keys::contains)) {
+                    return false;
+                }
+                next = page.next();
             }
-            if (origin.getBytesPerSecond() > 0) {
+            return true;
+        }
+
+        private CompletableFuture<FetchReply> compare(OriginClient.Entry entry, Optional<KnownKey> here)
+                throws InterruptedException {
+            Optional<Outcome> settled = here.flatMap(known -> outcomeWithoutFetching(entry, known));
+            if (settled.isPresent()) {
+                return CompletableFuture.completedFuture(
+                        FetchReply.newBuilder().setOutcome(settled.get()).build());
+            }
+            if (origin.getBytesPerSecond() > 0
+                    && here.filter(known -> known.isCopy() && known.hasTheBytesOf(entry.asListed()))
+                            .isEmpty()) {
                 pause(rate.reserve(entry.size(), node.clock().nanos()));
             }
             while (!fetches.tryAcquire(INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
                 countAndSave();
             }
-            return CompletableFuture.supplyAsync(() -> fetch(entry), Thread::startVirtualThread);
+            Reach reach = here.filter(known -> !known.isCopy()).isPresent() ? Reach.DELETES : Reach.CURRENT;
+            return CompletableFuture.supplyAsync(() -> fetch(entry, reach), Thread::startVirtualThread);
         }
 
-        private FetchReply fetch(OriginClient.Entry entry) {
-            var listed = ListedAtOrigin.newBuilder().setEtag(entry.etag()).setSize(entry.size());
+        /** What was deleted too long ago to be kept stays absent. */
+        private Optional<Outcome> outcomeWithoutFetching(OriginClient.Entry entry, KnownKey here) {
+            if (here.isCopy()) {
+                return Optional.of(Outcome.ALREADY_COPIED)
+                        .filter(_ -> here.isSameAs(entry.asListed()) && !here.mayHaveOldTags());
+            } else if (!here.lacksWhatItDisplaced(Reach.DELETES)) {
+                return Optional.of(Outcome.CHANGED_HERE);
+            }
+            Displaced displaced = here.newest().getDisplaced();
+            return Optional.of(Outcome.ABSENT)
+                    .filter(_ -> !displaced.getIsVersion()
+                            && node.wallClock().millis() - displaced.getMillis()
+                                    > node.keepDeleted().toMillis());
+        }
+
+        private FetchReply fetch(OriginClient.Entry entry, Reach reach) {
             try {
-                return fetcher.fetchInBackground(
-                        ObjectName.of(bucket, entry.key()),
-                        origin,
-                        listed.build(),
-                        Deadline.after(node.clock(), TIME_FOR_AN_OBJECT));
-            } catch (InvalidNameException e) {
-                return FetchReply.newBuilder()
-                        .setFailure(String.valueOf(e.getMessage()))
-                        .build();
+                return fetcher.fetchInBackground(bucket, origin, entry, reach);
             } finally {
                 fetches.release();
             }
@@ -239,7 +290,7 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
             if (pass.getFailed() > 0) {
                 pause(PAUSE_AFTER_FAILURE);
             } else if (!pass.getFoundDifferences()) {
-                node.settings().finish(bucket, origin, node.patience());
+                node.settings().finish(bucket, origin, pass.getLacksUntilMillis(), node.patience());
             }
         }
 
@@ -261,10 +312,8 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
             }
             while (!uncounted.isEmpty() && uncounted.element().reply().isDone()) {
                 Uncounted first = uncounted.remove();
-                count(
-                        first.entry(),
-                        first.reply().join(),
-                        progress.getCurrentBuilder().setToken(first.token()));
+                progress.getCurrentBuilder().setToken(first.token());
+                PassCounts.add(first.entry(), first.here(), first.reply().join(), progress);
             }
             if (nextSave.hasPassed()) {
                 save();
@@ -276,28 +325,6 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
                     progressName(bucket), progress.build().toByteString(), Metadata.NONE, Condition.ALWAYS);
             var _ = node.store().write(put, node.patience());
             nextSave = Deadline.after(node.clock(), INTERVAL);
-        }
-    }
-
-    private static void count(OriginClient.Entry entry, FetchReply reply, CopyPass.Builder pass) {
-        pass.setAfter(entry.key()).setListed(pass.getListed() + 1);
-        switch (reply.getOutcome()) {
-            case COPIED, ALREADY_COPIED ->
-                pass.setCopied(pass.getCopied() + 1)
-                        .setCopiedBytes(pass.getCopiedBytes() + entry.size())
-                        .setFoundDifferences(pass.getFoundDifferences() || reply.getOutcome() == Outcome.COPIED);
-            case CHANGED_HERE -> pass.setChangedHere(pass.getChangedHere() + 1);
-            case ABSENT, ORIGIN_FAILED, STORE_FAILED, OUTCOME_UNSPECIFIED, UNRECOGNIZED -> {
-                if (pass.getFailuresCount() < FAILURES_KEPT) {
-                    pass.addFailuresBuilder()
-                            .setKey(entry.key())
-                            .setReason(
-                                    reply.getOutcome() == Outcome.ABSENT
-                                            ? "it lists the object, but does not have it"
-                                            : reply.getFailure());
-                }
-                pass.setFailed(pass.getFailed() + 1);
-            }
         }
     }
 }

@@ -9,6 +9,8 @@ import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.InvalidNameException;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.OriginCopy;
 import dev.driftwood.store.object.OriginFailure;
@@ -20,9 +22,9 @@ import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.FetchReply;
 import dev.driftwood.store.wire.FetchReply.Outcome;
 import dev.driftwood.store.wire.FetchRequest;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.ListedAtOrigin;
 import dev.driftwood.store.wire.OriginRecord;
-import dev.driftwood.store.wire.Version;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.time.Duration;
@@ -53,6 +55,7 @@ final class OriginFetcher {
     /** Background work leaves half of these to callers. */
     private static final int DOWNLOADS_AT_ONCE = 2 * BACKGROUND_PLACES;
 
+    private static final Duration TIME_FOR_AN_OBJECT = Duration.ofMinutes(10);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
     private static final String TOO_SLOW = "the object has not arrived from it in time. Try again";
@@ -67,7 +70,7 @@ final class OriginFetcher {
     private final Semaphore downloads = new Semaphore(DOWNLOADS_AT_ONCE);
     private final Semaphore background = new Semaphore(BACKGROUND_PLACES, true);
     private final RequestCoalescer<FetchRequest, FetchReply> flights = new RequestCoalescer<>(
-            request -> List.of(request.getName(), request.getOrigin()),
+            request -> List.of(request.getName(), request.getOrigin(), request.getReach()),
             _ -> 0,
             (requests, _) -> Collections.nCopies(requests.size(), answer(requests)));
 
@@ -79,8 +82,8 @@ final class OriginFetcher {
     }
 
     /** For a caller who waits. It throws a {@link StoreException} in place of an outcome that is a failure. */
-    Outcome fetch(ObjectName name, OriginRecord origin, Deadline deadline) {
-        FetchReply reply = askAHolder(name, requestFor(name, origin).build(), deadline);
+    Outcome fetch(ObjectName name, OriginRecord origin, Reach reach, Deadline deadline) {
+        FetchReply reply = askAHolder(name, requestFor(name, origin, reach).build(), deadline);
         return switch (reply.getOutcome()) {
             case COPIED, ALREADY_COPIED, CHANGED_HERE, ABSENT -> reply.getOutcome();
             case ORIGIN_FAILED -> throw new OriginFailure(reply.getFailure(), true).asUnavailable();
@@ -89,16 +92,30 @@ final class OriginFetcher {
         };
     }
 
-    FetchReply fetchInBackground(ObjectName name, OriginRecord origin, ListedAtOrigin listed, Deadline deadline) {
-        return askAHolder(name, requestFor(name, origin).setListed(listed).build(), deadline);
+    /** For a tool that names what fails, and goes on. */
+    FetchReply tryToFetch(ObjectName name, OriginRecord origin, Reach reach, Deadline deadline) {
+        return askAHolder(name, requestFor(name, origin, reach).build(), deadline);
     }
 
-    static boolean isSame(Version copy, String etag, long size) {
-        return copy.getEtag().equals(etag) && copy.getSize() == size;
+    FetchReply fetchInBackground(String bucket, OriginRecord origin, OriginClient.Entry entry, Reach reach) {
+        try {
+            ObjectName name = ObjectName.of(bucket, entry.key());
+            return askAHolder(
+                    name,
+                    requestFor(name, origin, reach).setListed(entry.asListed()).build(),
+                    Deadline.after(node.clock(), TIME_FOR_AN_OBJECT));
+        } catch (InvalidNameException e) {
+            return FetchReply.newBuilder()
+                    .setFailure(String.valueOf(e.getMessage()))
+                    .build();
+        }
     }
 
-    private static FetchRequest.Builder requestFor(ObjectName name, OriginRecord origin) {
-        return FetchRequest.newBuilder().setName(name.toString()).setOrigin(origin.getId());
+    private static FetchRequest.Builder requestFor(ObjectName name, OriginRecord origin, Reach reach) {
+        return FetchRequest.newBuilder()
+                .setName(name.toString())
+                .setOrigin(origin.getId())
+                .setReach(reach);
     }
 
     private FetchReply askAHolder(ObjectName name, FetchRequest request, Deadline deadline) {
@@ -110,7 +127,10 @@ final class OriginFetcher {
                 try {
                     return node.transport().call(holder, FETCH, request, deadline);
                 } catch (CallFailed _) {
-                    // Two holders may then copy it at once, and the shard takes only one copy.
+                    // A holder that is only waiting for the origin goes on, and the next would download it too.
+                    if (deadline.remaining().compareTo(RETRY_PAUSE) < 0) {
+                        return failed(Outcome.ORIGIN_FAILED, TOO_SLOW);
+                    }
                 }
             }
         } while (deadline.pause(RETRY_PAUSE));
@@ -145,7 +165,9 @@ final class OriginFetcher {
         try {
             return FetchReply.newBuilder().setOutcome(copyIfNeeded(request)).build();
         } catch (OriginFailure failure) {
-            return failed(Outcome.ORIGIN_FAILED, String.valueOf(failure.getMessage()));
+            return failed(Outcome.ORIGIN_FAILED, String.valueOf(failure.getMessage())).toBuilder()
+                    .setMayPass(failure.mayPass())
+                    .build();
         } catch (StoreException failure) {
             return failed(Outcome.STORE_FAILED, String.valueOf(failure.getMessage()));
         }
@@ -160,11 +182,11 @@ final class OriginFetcher {
         if (origin.isEmpty()) {
             return Outcome.CHANGED_HERE;
         }
-        Optional<Version> here = knownOf(name, origin.get());
-        ListedAtOrigin listed = request.getListed();
-        if (here.filter(version -> !version.getIsCopy()).isPresent()) {
+        Optional<KnownKey> here =
+                knownOf(name, origin.get()).filter(known -> !known.lacksWhatItDisplaced(request.getReach()));
+        if (here.filter(known -> !known.isCopy()).isPresent()) {
             return Outcome.CHANGED_HERE;
-        } else if (here.filter(copy -> !request.hasListed() || isSame(copy, listed.getEtag(), listed.getSize()))
+        } else if (here.filter(copy -> !request.hasListed() || isUpToDate(name, copy, request.getListed()))
                 .isPresent()) {
             return Outcome.ALREADY_COPIED;
         } else if (!downloads.tryAcquire(node.patience().remainingNanos(), TimeUnit.NANOSECONDS)) {
@@ -177,22 +199,31 @@ final class OriginFetcher {
         }
     }
 
-    private Optional<Version> knownOf(ObjectName name, OriginRecord origin) {
-        return Optional.ofNullable(node.store()
-                .listings()
-                .knownKeys()
-                .among(name.bucket(), List.of(name.key()), origin.getId(), node.patience())
+    private boolean isUpToDate(ObjectName name, KnownKey copy, ListedAtOrigin listed) {
+        try {
+            return copy.isSameAs(listed)
+                    && (!copy.mayHaveOldTags() || copy.fitsTags(origins.client().tagsOf(copy.origin(), name.key())));
+        } catch (OriginFailure _) {
+            // A store need not know tags. The object's own reply says whether it has any.
+            return false;
+        }
+    }
+
+    private Optional<KnownKey> knownOf(ObjectName name, OriginRecord origin) {
+        return Optional.ofNullable(node.knownAmong(name.bucket(), List.of(name.key()), origin, node.patience())
                 .get(name.key()));
     }
 
-    private Outcome download(OriginClient client, OriginRecord origin, ObjectName name, Optional<Version> earlier)
+    private Outcome download(OriginClient client, OriginRecord origin, ObjectName name, Optional<KnownKey> earlier)
             throws OriginFailure {
         Optional<OriginClient.Download> found = client.get(origin, name.key());
         if (found.isEmpty()) {
             return earlier.isPresent() ? Outcome.ALREADY_COPIED : Outcome.ABSENT;
         }
         try (OriginClient.Download object = found.get()) {
-            if (earlier.filter(copy -> isSame(copy, object.etag(), object.size()))
+            var sent = new OriginClient.Entry(name.key(), false, object.size(), object.etag(), object.modified());
+            String tags = object.metadata().user().getOrDefault(MetadataRules.TAGS, "");
+            if (earlier.filter(copy -> copy.isSameAs(sent.asListed()) && copy.fitsTags(tags))
                     .isPresent()) {
                 return Outcome.ALREADY_COPIED;
             } else if (object.size() > ObjectMachine.MAX_OBJECT_BYTES) {
@@ -201,12 +232,13 @@ final class OriginFetcher {
             var put = new PutRequest(
                             name,
                             object.metadata(),
-                            earlier.<Condition>map(copy -> new Condition.VersionIs(copy.getNumber()))
+                            earlier.<Condition>map(copy -> new Condition.VersionIs(
+                                            copy.newest().getNumber()))
                                     .orElse(Condition.ABSENT),
                             Map::of,
                             Optional.of(
                                     new Original(object.etag(), object.modified(), false, false, 0, 0, Absence.NONE)))
-                    .as(new OriginCopy(origin.getId(), object.md5(), origin.getFiresTriggers()));
+                    .as(new OriginCopy(origin, object.md5()));
             // Another copy or a write may have come first. The next comparison tells which.
             return node.store()
                                     .put(
@@ -226,6 +258,10 @@ final class OriginFetcher {
     }
 
     private static FetchReply failed(Outcome outcome, String why) {
-        return FetchReply.newBuilder().setOutcome(outcome).setFailure(why).build();
+        return FetchReply.newBuilder()
+                .setOutcome(outcome)
+                .setFailure(why)
+                .setMayPass(true)
+                .build();
     }
 }

@@ -5,7 +5,10 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.store.BucketLifecycles;
 import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.catalog.CatalogSnapshot;
@@ -15,9 +18,13 @@ import dev.driftwood.store.object.OriginFailure;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.CopyProgress;
 import dev.driftwood.store.wire.FetchReply;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.OriginRecord;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -33,9 +40,10 @@ import org.jspecify.annotations.Nullable;
  * row nor a version that was written here. So the shard's log orders every race, and no clock takes part.
  *
  * <p><b>Why no deleted key comes back at the end.</b> The rows go only behind a fence from a state of the catalog without that origin,
- * and a copy that is admitted by such a state fails.
+ * and a copy that is admitted by such a state fails. A delete that such a state admits leaves no row, and raises that fence itself.
  *
- * <p><b>Why no object is missed at the end.</b> A bucket is done only after a whole listing of the origin has found every key here.
+ * <p><b>Why no object is missed at the end.</b> A bucket is done only after a whole listing of the origin, which began after the
+ * latest request to follow it, has found every key here.
  * A reader that finds nothing, and learns only then that the bucket is done, looks again.
  */
 public final class Origins implements AutoCloseable {
@@ -57,10 +65,30 @@ public final class Origins implements AutoCloseable {
             Groups groups,
             Supplier<ClusterMap> maps,
             ShardClient shards,
+            BucketLifecycles lifecycles,
+            Duration keepDeleted,
             MonotonicClock clock) {
 
         BucketOrigins settings() {
-            return new BucketOrigins(store.catalog(), shards);
+            return new BucketOrigins(store.catalog(), shards, wallClock());
+        }
+
+        InstantSource wallClock() {
+            return lifecycles.wallClock();
+        }
+
+        boolean leadsTheMap() {
+            return groups.replica(GroupId.MAP).filter(Replica::isLeader).isPresent();
+        }
+
+        /** Those of the keys for which the origin no longer answers. */
+        Map<String, KnownKey> knownAmong(String bucket, List<String> keys, OriginRecord origin, Deadline deadline) {
+            var known = new HashMap<String, KnownKey>();
+            store.listings()
+                    .knownKeys()
+                    .among(bucket, keys, origin.getId(), deadline)
+                    .forEach((key, newest) -> known.put(key, new KnownKey(newest, origin)));
+            return known;
         }
 
         /** For one step in this cluster, of work that no caller's deadline bounds. */
@@ -80,6 +108,7 @@ public final class Origins implements AutoCloseable {
         copier = new OriginCopier(node, this, fetcher);
         tasks = List.of(
                 new PeriodicTask("origin-copier", OriginCopier.INTERVAL, copier),
+                new PeriodicTask("origin-expiry", OriginExpiry.INTERVAL, new OriginExpiry(node, this, fetcher)),
                 new PeriodicTask("origin-deletes", DeleteCollector.INTERVAL, new DeleteCollector(node)));
         node.store().listings().addOrigins(new MergedPages(node, this)::over);
     }
@@ -106,9 +135,36 @@ public final class Origins implements AutoCloseable {
         return copier.progressOf(bucket, origin, deadline);
     }
 
+    /** See {@link OriginCopier#isAsItWasCopied}. */
+    public boolean isAsItWasCopied(String bucket, OriginRecord done, OriginRecord withKeys, Deadline deadline)
+            throws OriginFailure {
+        return copier.isAsItWasCopied(bucket, done, withKeys, deadline);
+    }
+
     /** Returns once the key's shard has whatever its bucket's origin has for it, if there is one. */
-    public void copy(ObjectName name, Deadline deadline) {
-        settings().followed(name.bucket(), deadline).ifPresent(origin -> fetcher.fetch(name, origin, deadline));
+    public void copy(ObjectName name, Reach reach, Deadline deadline) {
+        settings().followed(name.bucket(), deadline).ifPresent(origin -> fetcher.fetch(name, origin, reach, deadline));
+    }
+
+    /** The same, even of an object that a delete has displaced. It returns the reply that says why that failed, if it did. */
+    public Optional<FetchReply> tryToCopy(ObjectName name, Deadline deadline) {
+        return settings()
+                .followed(name.bucket(), deadline)
+                .map(origin -> fetcher.tryToFetch(name, origin, Reach.DELETES, deadline))
+                .filter(reply -> !reply.getFailure().isEmpty());
+    }
+
+    /**
+     * The keys whose objects at the origin, if it has any, were displaced by a write and have not been copied since. Each became noncurrent
+     * by that write, and has an id if it belongs into its key's history.
+     */
+    public Listing displaced(Listing.Request request, Deadline deadline) {
+        Listing rows = settings()
+                .followed(request.bucket(), deadline)
+                .map(origin -> node.store().listings().knownKeys().deleted(request, origin.getId(), deadline))
+                .orElseGet(() -> new Listing(List.of(), List.of(), Optional.empty()));
+        return new Listing(
+                rows.objects().stream().filter(row -> row.version() != 0).toList(), List.of(), rows.next());
     }
 
     /**
@@ -119,7 +175,7 @@ public final class Origins implements AutoCloseable {
     public boolean mayHaveArrived(ObjectName name, CatalogSnapshot before, Deadline deadline) {
         Optional<OriginRecord> origin = settings().followed(name.bucket(), deadline);
         return origin.isPresent()
-                ? fetcher.fetch(name, origin.get(), deadline) != FetchReply.Outcome.ABSENT
+                ? fetcher.fetch(name, origin.get(), Reach.CURRENT, deadline) != FetchReply.Outcome.ABSENT
                 : !before.equals(node.store().catalog().lastKnown());
     }
 
@@ -132,12 +188,13 @@ public final class Origins implements AutoCloseable {
         return !first.objects().isEmpty() || first.next().isPresent();
     }
 
+    OriginClient client() throws OriginFailure {
+        return Optional.ofNullable(client).orElseThrow(() -> new OriginFailure("this node cannot read it yet", true));
+    }
+
     /** Sends it a few times, if the origin's failure may pass. */
     <T> T ask(Request<T> request, Deadline deadline) throws OriginFailure {
-        OriginClient origins = client;
-        if (origins == null) {
-            throw new OriginFailure("this node cannot read it yet", true);
-        }
+        OriginClient origins = client();
         for (int tries = 1; ; tries++) {
             try {
                 return request.send(origins);

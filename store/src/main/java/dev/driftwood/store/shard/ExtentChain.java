@@ -10,9 +10,11 @@ import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.ShardState;
+import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The content of a put and of the appends that follow it.
@@ -160,16 +162,18 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
     }
 
     /** Whether the chain keeps a row alive that this replica cannot read. */
-    static boolean hasLostBytes(TableView table, ByteString name, long chain, boolean followsLinks) {
+    static boolean hasLostBytes(
+            TableView table, ByteString name, long chain, Set<Ticket> lostFiles, boolean followsLinks) {
         for (var row : table.scan(RowKeys.extent(name, chain, 0), RowKeys.extent(name, chain + 1, 0))) {
             if (row.hasLostValue()) {
                 return true;
             }
             Extent extent = RowDecoder.parse(row.value(), Extent.parser());
-            if ((extent.hasShared() && DeduplicatedContent.areLost(table, extent.getShared()))
+            if ((extent.hasFile() && lostFiles.contains(extent.getFile().getTicket()))
+                    || (extent.hasShared() && DeduplicatedContent.areLost(table, extent.getShared()))
                     || (extent.hasLink()
                             && followsLinks
-                            && hasLostBytes(table, name, extent.getLink().getChain(), false))) {
+                            && hasLostBytes(table, name, extent.getLink().getChain(), lostFiles, false))) {
                 return true;
             }
         }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.DeleteExpiry;
 import dev.driftwood.store.wire.DeletedAfter;
+import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -67,9 +69,10 @@ record KeptDeletes(TableView table, ByteString name) {
                 });
     }
 
-    static boolean hasLostBytes(TableView table, long serial) {
+    static boolean hasLostBytes(TableView table, long serial, Set<Ticket> lostFiles) {
         return RowDecoder.get(table, RowKeys.deleteExpiry(serial), DeleteExpiry.parser())
-                .filter(expiry -> ExtentChain.hasLostBytes(table, expiry.getNameBytes(), expiry.getChain(), true))
+                .filter(expiry ->
+                        ExtentChain.hasLostBytes(table, expiry.getNameBytes(), expiry.getChain(), lostFiles, true))
                 .isPresent();
     }
 

@@ -33,6 +33,8 @@ final class KeyChange {
     private final ByteString name;
     private final KeyHead last;
     private final VersionRetention retention;
+    private final OriginCopies copies;
+    private final boolean displacesOrigin;
 
     /** The head, or the version that the write names, unless that is one of the {@link OrphanedObjects}. */
     private final Optional<Version> current;
@@ -50,6 +52,8 @@ final class KeyChange {
         this.name = write.getNameBytes();
         this.last = KeyHead.read(table, shard::state, name);
         this.retention = new VersionRetention(shard, write);
+        this.copies = new OriginCopies(shard, write);
+        this.displacesOrigin = copies.displaces(last);
         this.current = (write.hasVersionId()
                         ? retention.history().find(write.getVersionId(), last.head())
                         : last.head())
@@ -67,7 +71,7 @@ final class KeyChange {
     }
 
     WriteResult apply() {
-        return failure().orElseGet(this::perform);
+        return copies.fillPlace(last).or(this::failure).orElseGet(this::perform);
     }
 
     /** Why the write cannot be performed, if it cannot. */
@@ -82,23 +86,12 @@ final class KeyChange {
         if (!isAsExpected()
                 || !holds(write.getPrecondition(), current, this::ageOf)
                 || lacksItsSource()
-                || isOvertakenCopy()) {
+                || copies.isOvertaken(current)) {
             return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
         return write.hasAppend() && sizeWithAllAppends() > ObjectMachine.MAX_OBJECT_BYTES
                 ? Optional.of(new WriteResult.Rejected(Reason.TOO_LARGE))
                 : Optional.empty();
-    }
-
-    /** What was written or deleted here wins over an origin. */
-    private boolean isOvertakenCopy() {
-        long origin = write.getCopiedFrom();
-        return origin != 0
-                && (origin != write.getAdmittedBy().getOrigin()
-                        || OriginDeletes.has(table, origin, name)
-                        || current.or(() -> retention.history().newest().filter(retention::isVisible))
-                                .filter(version -> !version.getIsCopy())
-                                .isPresent());
     }
 
     private boolean lacksItsSource() {
@@ -188,12 +181,16 @@ final class KeyChange {
                 .setEtag(pieces.size() == 1 ? pieces.getFirst().getEtag() : etagOf("", pieces, pieces.size()))
                 .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
                 .putAllUserMetadata(write.getUserMetadataMap());
-        for (String attribute : write.getKeptAttributesList()) {
+        keepAttributes(write.getKeptAttributesList(), current.orElse(Version.getDefaultInstance()), next);
+        return publish(withInputs(next));
+    }
+
+    static void keepAttributes(List<String> attributes, Version replaced, Version.Builder next) {
+        for (String attribute : attributes) {
             next.removeUserMetadata(attribute);
-            current.map(replaced -> replaced.getUserMetadataMap().get(attribute))
+            Optional.ofNullable(replaced.getUserMetadataMap().get(attribute))
                     .ifPresent(value -> next.putUserMetadata(attribute, value));
         }
-        return publish(withInputs(next));
     }
 
     private WriteResult.Written setAttribute(Version head) {
@@ -202,7 +199,7 @@ final class KeyChange {
         Version.Builder changed = value.isEmpty()
                 ? head.toBuilder().removeUserMetadata(attribute)
                 : head.toBuilder().putUserMetadata(attribute, value);
-        changed.clearIsCopy();
+        OriginCopies.noteOwnAttribute(table, changed, attribute);
         if (current.equals(last.head())) {
             table.put(RowKeys.head(name), changed.build().toByteString());
         } else {
@@ -332,7 +329,8 @@ final class KeyChange {
         if (last.tombstone().isPresent()) {
             table.delete(RowKeys.tombstone(name));
         }
-        return write.getVersion() != 0 ? write.getVersion() : last.nextNumber(shard.era());
+        long number = write.getVersion() != 0 ? write.getVersion() : last.nextNumber(shard.era());
+        return displacesOrigin ? copies.keepPlace(number) : number;
     }
 
     /** A row that was staged before a revival may still take its old number. */
@@ -353,9 +351,9 @@ final class KeyChange {
     }
 
     private Version stamp(Version.Builder next) {
+        copies.mark(next, current);
         next.setBucketId(write.getBucketId())
                 .setIsVersioned(write.getVersioning() == Versioning.ENABLED)
-                .setIsCopy(write.getCopiedFrom() != 0)
                 .setHadPredecessor(hasPredecessor())
                 .setAdmittedAt(write.getAdmittedBy().getRevision())
                 .setWrittenAt(new VersionAges(shard.state()).stamp());
@@ -375,6 +373,7 @@ final class KeyChange {
         return write.getVersioning() == Versioning.ENABLED
                 && !table.isCommandFromV40OrEarlier()
                 && (current.isPresent()
+                        || displacesOrigin
                         || write.getReplacedMillis() != 0
                         || retention
                                 .history()

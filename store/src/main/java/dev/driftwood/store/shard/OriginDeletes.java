@@ -3,7 +3,9 @@ package dev.driftwood.store.shard;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.Displaced;
 import dev.driftwood.store.wire.ForgetDeletes;
+import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import java.util.ArrayList;
@@ -11,7 +13,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.StreamSupport;
 
-/** The keys that were deleted while their bucket followed an origin. Unlike tombstones, these rows stay for as long as it does. */
+/**
+ * The keys that were deleted while their bucket followed an origin, or whose object there was {@link Displaced}. Unlike tombstones, these
+ * rows stay for as long as it follows. A row's value is that message, if there is one, and then eight bytes of a revision.
+ */
 public final class OriginDeletes {
 
     private static final int NAMES_IN_A_BATCH = 128;
@@ -35,13 +40,34 @@ public final class OriginDeletes {
 
     private OriginDeletes() {}
 
+    /** A node that has yet to learn that the following has ended would copy the key again, so such a delete fences that node off. */
     static void note(Table table, Write delete) {
-        long origin = delete.getAdmittedBy().getOrigin();
-        if (origin != 0) {
-            table.put(
-                    RowKeys.originDelete(origin, delete.getNameBytes()),
-                    RowKeys.number(delete.getAdmittedBy().getRevision()));
+        SegmentRevision seen = delete.getAdmittedBy();
+        if (seen.getOrigin() != 0) {
+            put(table, delete, displacedOf(table, seen.getOrigin(), delete.getNameBytes()));
+        } else if (seen.getHadOrigin()) {
+            WriteGuard.raiseFence(seen, table);
         }
+    }
+
+    static void put(Table table, Write write, Optional<Displaced> displaced) {
+        SegmentRevision seen = write.getAdmittedBy();
+        table.put(
+                RowKeys.originDelete(seen.getOrigin(), write.getNameBytes()),
+                displaced
+                        .map(Displaced::toByteString)
+                        .orElse(ByteString.EMPTY)
+                        .concat(RowKeys.number(seen.getRevision())));
+    }
+
+    static Optional<Displaced> displacedOf(TableView table, long origin, ByteString name) {
+        return table.get(RowKeys.originDelete(origin, name)).flatMap(OriginDeletes::displacedIn);
+    }
+
+    private static Optional<Displaced> displacedIn(ByteString value) {
+        return Optional.of(value.substring(0, value.size() - Long.BYTES))
+                .filter(message -> !message.isEmpty())
+                .map(message -> RowDecoder.parse(message, Displaced.parser()));
     }
 
     static boolean has(TableView table, long origin, ByteString name) {
@@ -52,13 +78,26 @@ public final class OriginDeletes {
     static Optional<Version> lastKnownOf(TableView table, long origin, ByteString name) {
         return RowDecoder.get(table, RowKeys.head(name), Version.parser())
                 .or(() -> Optional.of(MARKER).filter(_ -> has(table, origin, name)))
-                .or(() -> new KeyHistory(table, name).newest());
+                .or(() -> new KeyHistory(table, name).newest())
+                .map(version -> displacedOf(table, origin, name)
+                        .map(displaced ->
+                                version.toBuilder().setDisplaced(displaced).build())
+                        .orElse(version));
     }
 
+    /** Each is a delete marker. It has the number, the date and the kind of its key's displaced object, if there is one. */
     static Iterable<ListedRows.Row> between(TableView table, long origin, ByteString from, ByteString end) {
         var rows = table.scan(RowKeys.originDelete(origin, from), RowKeys.originDelete(origin, end));
         return () -> StreamSupport.stream(rows.spliterator(), false)
-                .map(row -> new ListedRows.Row(row.key().substring(NAME_OFFSET), MARKER))
+                .map(row -> new ListedRows.Row(
+                        row.key().substring(NAME_OFFSET),
+                        displacedIn(row.value())
+                                .map(displaced -> MARKER.toBuilder()
+                                        .setNumber(displaced.getNumber())
+                                        .setNoncurrentMillis(displaced.getMillis())
+                                        .setIsVersioned(displaced.getIsVersion())
+                                        .build())
+                                .orElse(MARKER)))
                 .iterator();
     }
 

@@ -153,7 +153,8 @@ final class ShardScan {
         }
         Optional<ByteString> common = rollUp.commonPrefixOf(name);
         Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
-        add((common.isEmpty() ? entry.setVersion(request.hasDeleted() ? version : asListed(version)) : entry).build());
+        boolean isWhole = request.hasDeleted() || request.getOrigin() != 0;
+        add((common.isEmpty() ? entry.setVersion(isWhole ? version : asListed(version)) : entry).build());
         return common.isEmpty() ? Offered.PASSED : Offered.ROLLED_UP;
     }
 

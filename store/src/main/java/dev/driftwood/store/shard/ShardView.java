@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -253,8 +254,8 @@ public final class ShardView {
         return OriginDeletes.after(table, after);
     }
 
-    public boolean hasLostBytesOfKeptDelete(long serial) {
-        return KeptDeletes.hasLostBytes(table, serial);
+    public boolean hasLostBytesOfKeptDelete(long serial, Set<Ticket> lostFiles) {
+        return KeptDeletes.hasLostBytes(table, serial, lostFiles);
     }
 
     public Scanned scan(Scan request) {

@@ -17,6 +17,7 @@ import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.CopyNote;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
@@ -93,8 +94,11 @@ public final class WriteCommands {
                         .setFromMillis(absence.fromMillis())
                         .setUntilMillis(absence.untilMillis()));
         request.copy().ifPresent(copy -> {
-            write.setCopiedFrom(copy.origin());
-            if (copy.firesTriggers()) {
+            write.setCopiedFrom(copy.origin().getId())
+                    .setCopyNote(CopyNote.newBuilder()
+                            .setMark(copy.origin().getCopyMark())
+                            .setRequest(copy.origin().getRequest()));
+            if (copy.origin().getFiresTriggers()) {
                 write.getNotifyBuilder().setWrittenMillis(now.toEpochMilli());
             }
         });
@@ -250,16 +254,6 @@ public final class WriteCommands {
                             case Condition.EtagIs(String etag) -> wire.setEtagIs(etag);
                             case Condition.EtagIsNot(String etag) -> wire.setEtagIsNot(etag);
                         });
-    }
-
-    /** Whether its result, or an event that it queues, depends on an object that its writer has not looked up. */
-    public static boolean dependsOnTheObject(Write.Builder write) {
-        return write.getCopiedFrom() == 0
-                && !write.hasExpected()
-                && (write.hasAppend()
-                        || write.hasVersionId()
-                        || write.getPrecondition().getKindCase() != Precondition.KindCase.KIND_NOT_SET
-                        || (write.hasDelete() && write.getNotify().getSubscriptionsCount() > 0));
     }
 
     /** What a delete comes to if it would remove nothing from a key that stands so. */

@@ -9,6 +9,7 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
+import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,6 +93,10 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     int lostFiles() {
         return wanted.lost().size();
+    }
+
+    Set<Ticket> ticketsOfLostFiles() {
+        return wanted.lost().stream().map(StoredFile::getTicket).collect(Collectors.toSet());
     }
 
     boolean lacksFiles() {

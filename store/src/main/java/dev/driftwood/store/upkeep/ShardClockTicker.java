@@ -13,9 +13,12 @@ import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
+import dev.driftwood.store.wire.Ticket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Tells one shard what its log cannot know: that time has passed, and that this holder's disk is nearly full.
@@ -32,11 +35,13 @@ final class ShardClockTicker implements PeriodicTask.Round {
     private final ShardClient shards;
     private final HomeLiveness homes;
     private final ShardId shard;
+    private final Supplier<Set<Ticket>> lostFiles;
     private final Duration period;
     private long reading = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
-    ShardClockTicker(StoreMaintenance.Node node, HomeLiveness homes, ShardId shard) {
+    ShardClockTicker(StoreMaintenance.Node node, HomeLiveness homes, ShardId shard, Supplier<Set<Ticket>> lostFiles) {
+        this.lostFiles = lostFiles;
         this.node = node;
         this.shards = node.shards();
         this.homes = homes;
@@ -106,11 +111,12 @@ final class ShardClockTicker implements PeriodicTask.Round {
 
     /** They cannot be undone, and would keep the shard from getting other holders for as long as deletes are kept. */
     private void dropLostDeletes(ShardState state) throws NotApplied, OutcomeUnknown {
+        Set<Ticket> lost = lostFiles.get();
         for (long next = state.getDeletesDropped() + 1;
-                next <= state.getDeletesKept() && shards.hasLostRowsHere(shard);
+                next <= state.getDeletesKept() && (!lost.isEmpty() || shards.hasLostRowsHere(shard));
                 next++) {
             long serial = next;
-            if (shards.readHere(shard, (view, _) -> view.hasLostBytesOfKeptDelete(serial))
+            if (shards.readHere(shard, (view, _) -> view.hasLostBytesOfKeptDelete(serial, lost))
                     .orElse(false)) {
                 shards.propose(
                         shard,

@@ -206,7 +206,10 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         Crew crew = new Crew(
                 restock,
                 new PeriodicTask("restock-" + shard, RESTING_INTERVAL, node.unlessStarved(restock)),
-                new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, homes, shard)),
+                new PeriodicTask(
+                        "clock-" + shard,
+                        clockInterval,
+                        new ShardClockTicker(node, homes, shard, restock::ticketsOfLostFiles)),
                 new AtomicLong(-1));
         crew.restocking().start();
         crew.clock().start();

@@ -1,6 +1,7 @@
 package dev.driftwood.store.write;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Versioning;
 import java.util.List;
@@ -30,7 +31,7 @@ public interface BucketGate {
         void announce(List<String> names, Deadline deadline);
 
         /** For a bucket that follows an origin. Afterwards the key's shard has whatever the origin had for it, or what replaces that. */
-        default void copyFromOrigin(String name, Deadline deadline) {}
+        default void copyFromOrigin(String name, Reach reach, Deadline deadline) {}
 
         /** For an answer that no shard's fence has checked. It needs a lease on the catalog. */
         boolean bucketStillExists(Deadline deadline);

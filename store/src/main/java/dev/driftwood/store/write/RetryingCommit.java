@@ -187,8 +187,8 @@ final class RetryingCommit implements AutoCloseable {
                 .orElse(Versioning.UNVERSIONED));
         if (pass.isEmpty()) {
             write.setNoSuchBucket(true);
-        } else if (write.getAdmittedBy().getOrigin() != 0 && WriteCommands.dependsOnTheObject(write)) {
-            pass.get().copyFromOrigin(write.getName(), deadline);
+        } else {
+            OriginDependence.settle(pass.get(), write, deadline);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.store.write;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.write.BucketGate.Pass;
@@ -67,8 +68,8 @@ final class SharedWritePermit implements Pass {
     }
 
     @Override
-    public void copyFromOrigin(String name, Deadline deadline) {
-        pass.copyFromOrigin(name, deadline);
+    public void copyFromOrigin(String name, Reach reach, Deadline deadline) {
+        pass.copyFromOrigin(name, reach, deadline);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,7 +85,7 @@ class LostVersionRowTest {
                 List<Boolean> areLost = state.read(
                         ObjectMachine.ID.value(),
                         (table, _) -> LongStream.rangeClosed(1, 3)
-                                .mapToObj(serial -> KeptDeletes.hasLostBytes(table, serial))
+                                .mapToObj(serial -> KeptDeletes.hasLostBytes(table, serial, Set.of()))
                                 .toList());
                 assertThat(areLost).containsExactly(true, true, false);
             }
