@@ -85,6 +85,25 @@ class PartialRestoreTest {
     }
 
     @Test
+    void aFunctionWhoseCodeIsDamagedStillTakesThePlaceOfItsNamesake() throws IOException {
+        byte[] module = Folders.readBytes(Checkout.root().resolve("build/functions/append.wasm"));
+        source.deploy("confined", module, "?read=plain&write=plain").orThrow();
+        backUp();
+        source.send("DELETE", "/v1/functions/confined").orThrow();
+        spoil("module-.*");
+
+        try (var fresh = new Terminal()) {
+            NodeClient target = start(fresh);
+            target.deploy("confined", module).orThrow();
+            fresh.fails("restore", "--from", place.toString());
+            target.deploy("confined", module).orThrow();
+
+            assertThat(target.send("GET", "/v1/functions/confined").orThrow().text())
+                    .contains("plain");
+        }
+    }
+
+    @Test
     void aBackupWithoutASoundManifestOrListStillGivesTheObjectsOfItsOtherLists() throws IOException {
         backUp();
         spoil(".*manifest-.*|.*versions-00000000-.*");

@@ -209,6 +209,11 @@ class UndeleteTest {
 
             assertThat(brief.fails("undelete", "brief", "--at", before)).contains("may no longer be kept");
             brief.succeeds("undelete", "brief", "--at", moment());
+
+            String enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+            client.send("PUT", "/brief?versioning", BodyPublishers.ofString(enabled))
+                    .orThrow();
+            assertThat(brief.fails("undelete", "brief", "--at", before)).contains("may no longer be kept");
         }
     }
 

@@ -1,9 +1,10 @@
 package dev.driftwood.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.tooling.CommandException;
-import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -36,7 +37,11 @@ final class BackupRun {
             List<String> functionsWithoutModule,
             List<String> unreadable) {}
 
-    record Catalog(long cluster, List<Backups.CatalogEntry> entries) {}
+    /** @param following the buckets that follow an origin */
+    record Catalog(
+            long cluster,
+            List<Backups.CatalogEntry> entries,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> following) {}
 
     private record Outcome(Version version, Optional<SavedVersion> saved, boolean isUnreadable) {
         Outcome(Version version, Optional<SavedVersion> saved) {
@@ -51,6 +56,7 @@ final class BackupRun {
     private final Nodes nodes;
     private final Backups backups;
     private final Downloads downloads;
+    private final OriginObjects origins;
     private final Optional<Part> part;
     private final Instant began = Instant.now();
     private final String name;
@@ -71,6 +77,7 @@ final class BackupRun {
         this.nodes = nodes;
         this.backups = backups;
         this.downloads = new Downloads(nodes, backups.storage());
+        this.origins = new OriginObjects(nodes);
         this.source = downloads.readCatalog();
         this.name = backups.nextName(began, part.orElse(new Part(1, 1)));
         this.number = lastNumberInOwnPlace() + 1;
@@ -204,7 +211,15 @@ final class BackupRun {
 
     /** A version that has gone since it was listed may have a successor, so its key is listed again. */
     private void save(String bucket, Progress progress) {
-        nodes.versions(bucket, "")
+        if (source.following().contains(bucket)) {
+            origins.copyDisplaced(bucket, "", OriginObjects.Displaced::isVersion)
+                    .forEach(key -> unreadable.add(Backups.describe(0, bucket + "/" + key)));
+        }
+        nodes.versions(bucket, "", refusal -> {
+                    System.err.println("driftwood: " + bucket + ": "
+                            + refusal.json().at("/error/message").asText());
+                    unreadable.add(Backups.describeOriginOf(bucket));
+                })
                 .map(version -> new SavedVersion(bucket, version, List.of()))
                 .filter(listed -> part.stream().allMatch(own -> own.has(listed)))
                 .map(this::withEarlierContent)
@@ -220,9 +235,7 @@ final class BackupRun {
                     }
                     for (Outcome outcome : last) {
                         if (outcome.isUnreadable()) {
-                            long id = outcome.version().versionId();
-                            unreadable.add("the version " + (id == 0 ? "null" : id) + " of "
-                                    + Json.compact(bucket + "/" + key));
+                            unreadable.add(Backups.describe(outcome.version().versionId(), bucket + "/" + key));
                         } else {
                             unlisted.add(outcome.saved().orElseThrow());
                             progress.add(outcome.version());
@@ -242,8 +255,23 @@ final class BackupRun {
                 .orElse(listed);
     }
 
+    /** If the key then has anything but that object, it counts as gone. */
+    private Outcome copyAndSave(SavedVersion listed) {
+        Version version = listed.version();
+        if (!origins.copy(listed.bucket(), version.key())) {
+            return new Outcome(version, Optional.empty(), true);
+        }
+        List<Version> now = nodes.versionsOf(listed.bucket(), version.key());
+        return now.size() == 1 && now.getFirst().identity().equals(version.identity())
+                ? save(new SavedVersion(listed.bucket(), now.getFirst(), listed.content()))
+                : new Outcome(version, Optional.empty());
+    }
+
     private Outcome save(SavedVersion listed) {
         Version version = listed.version();
+        if (version.onlyAtItsOrigin()) {
+            return copyAndSave(listed);
+        }
         try {
             if (version.size() == 0
                     || (!listed.content().isEmpty() && isSound(listed.content().getFirst()))) {

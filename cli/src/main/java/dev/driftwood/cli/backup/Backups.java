@@ -80,12 +80,23 @@ record Backups(Storage storage) {
 
         List<String> unreadableUnder(String prefix) {
             String start = " of " + Json.compact(prefix).replaceFirst("\"$", "");
-            return unreadable.stream().filter(what -> what.contains(start)).toList();
+            return unreadable.stream()
+                    .filter(what -> what.contains(start) || what.equals(describeOriginOf(prefix.split("/", 2)[0])))
+                    .toList();
         }
 
         boolean lacksAVersionOf(String object) {
             return unreadable.stream().anyMatch(what -> what.endsWith(" of " + Json.compact(object)));
         }
+    }
+
+    /** As a manifest names a version that it lacks. */
+    static String describe(long versionId, String object) {
+        return "the version " + (versionId == 0 ? "null" : versionId) + " of " + Json.compact(object);
+    }
+
+    static String describeOriginOf(String bucket) {
+        return "what is only at the origin of " + Json.compact(bucket + "/");
     }
 
     /** The oldest first, whether or not they are complete. */

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherer;
@@ -24,12 +26,18 @@ import java.util.stream.Stream;
 final class Nodes {
     private static final int REQUESTS_PER_NODE = 8;
     static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    /** A run that lacks an origin's objects is worth more than one that is late with all the others. */
+    static final Duration PATIENCE_FOR_AN_ORIGIN = Duration.ofSeconds(30);
+
     private static final long FIRST_PAUSE_MILLIS = 50;
     private static final long LONGEST_PAUSE_MILLIS = 5000;
     private static final Set<Integer> PASSING_FAILURES = Set.of(408, 429, 503, 504);
+    private static final String ORIGIN_UNAVAILABLE = "origin_unavailable";
     private static final long SLOWEST_BYTES_A_SECOND = 512 << 10;
 
     private final List<NodeClient> nodes;
+    private final NodeHealth health;
     private final MonotonicClock clock;
     private final AtomicInteger turn = new AtomicInteger();
 
@@ -41,6 +49,7 @@ final class Nodes {
 
     Nodes(List<NodeClient> nodes, MonotonicClock clock) {
         this.nodes = nodes;
+        this.health = new NodeHealth(nodes);
         this.clock = clock;
     }
 
@@ -65,15 +74,21 @@ final class Nodes {
     }
 
     Response send(Function<NodeClient, Response> request, Duration atLeast) {
-        Deadline patience = Deadline.after(clock, atLeast);
+        Deadline patience = deadlineAfter(atLeast);
+        Deadline forAnOrigin = patience.atMost(PATIENCE_FOR_AN_ORIGIN);
         int first = turn.getAndIncrement();
         long pause = FIRST_PAUSE_MILLIS;
         for (int tries = 0; ; tries++) {
             boolean isLast = tries > nodes.size() && patience.hasPassed();
+            List<NodeClient> best = health.best();
             try {
-                Response response = request.apply(nodes.get(Math.floorMod(first + tries, nodes.size())));
-                if (isLast || !PASSING_FAILURES.contains(response.status())) {
-                    return response;
+                Optional<Response> response = health.sendUnlessSilent(
+                                best.get(Math.floorMod(first + tries, best.size())), request)
+                        .filter(reply -> isLast
+                                || !PASSING_FAILURES.contains(reply.status())
+                                || (hasError(reply, ORIGIN_UNAVAILABLE) && forAnOrigin.hasPassed()));
+                if (response.isPresent()) {
+                    return response.get();
                 }
             } catch (NoReplyException e) {
                 if (isLast) {
@@ -85,18 +100,41 @@ final class Nodes {
         }
     }
 
-    /** By key, and then the newest first. A bucket that does not exist has none. */
-    Stream<Version> versions(String bucket, String prefix) {
-        return pages(bucket, "prefix=" + NodeClient.escape(prefix), new Page(List.of(), true, "", 0));
+    Deadline deadlineAfter(Duration time) {
+        return Deadline.after(clock, time);
     }
 
-    private Stream<Version> pages(String bucket, String query, Page start) {
+    /** By key, and then the newest first, without what is only at an origin. A bucket that does not exist has none. */
+    Stream<Version> versionsHere(String bucket, String prefix) {
+        return pages(
+                bucket,
+                "here_only&prefix=" + NodeClient.escape(prefix),
+                new Page(List.of(), true, "", 0),
+                Replies::require);
+    }
+
+    /**
+     * The same with that.
+     *
+     * @param ifOriginFails is given the refusal if the bucket's origin cannot be listed. The rest then lacks what is only there */
+    Stream<Version> versions(String bucket, String prefix, Consumer<Response> ifOriginFails) {
+        return pages(bucket, "prefix=" + NodeClient.escape(prefix), new Page(List.of(), true, "", 0), ifOriginFails);
+    }
+
+    private Stream<Version> pages(String bucket, String query, Page start, Consumer<Response> ifOriginFails) {
+        var isHereOnly = new AtomicBoolean();
         UnaryOperator<Page> next = last -> {
-            Response page = send(node -> node.withTimeout(PATIENCE)
+            Function<NodeClient, Response> request = node -> node.withTimeout(PATIENCE)
                     .send(
                             "GET",
-                            "/v1/backup/versions" + NodeClient.path(bucket) + "?" + query + "&after="
-                                    + NodeClient.escape(last.after()) + "&before=" + last.before()));
+                            "/v1/backup/versions" + NodeClient.path(bucket) + "?" + query
+                                    + (isHereOnly.get() ? "&here_only" : "") + "&after="
+                                    + NodeClient.escape(last.after()) + "&before=" + last.before());
+            Response page = send(request);
+            if (hasError(page, ORIGIN_UNAVAILABLE) && !isHereOnly.getAndSet(true)) {
+                ifOriginFails.accept(page);
+                page = send(request);
+            }
             return hasError(page, "no_such_bucket")
                     ? new Page(List.of(), false, "", 0)
                     : Json.parse(Replies.require(page).text(), Page.class);
@@ -109,7 +147,7 @@ final class Nodes {
     }
 
     List<Version> versionsOf(String bucket, String key) {
-        return pages(bucket, "one_key", new Page(List.of(), true, key, Long.MAX_VALUE))
+        return pages(bucket, "one_key", new Page(List.of(), true, key, Long.MAX_VALUE), Replies::require)
                 .toList();
     }
 

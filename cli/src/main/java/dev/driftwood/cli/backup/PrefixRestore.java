@@ -59,12 +59,11 @@ record PrefixRestore(Nodes nodes, RestoreSource source) {
                 || !source.check(newest)) {
             return Outcome.LOST;
         }
-        Response reply =
-                nodes.send(node -> Nodes.forBytes(node, newest.version().size())
-                        .send(
-                                "POST",
-                                "/v1/backup/absent" + NodeClient.path(newest.bucket()),
-                                source.body(newest.version(), newest.content())));
+        Response reply = nodes.send(node -> source.post(
+                Nodes.forBytes(node, newest.version().size()),
+                "/v1/backup/absent" + NodeClient.path(newest.bucket()),
+                newest.version(),
+                newest.content()));
         if (Nodes.hasError(reply, "precondition_failed")) {
             return Outcome.PRESENT;
         }

@@ -2,19 +2,28 @@ package dev.driftwood.cli.backup;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Removes old backups.
  *
  * <p><b>Why an answer that lacks something removes nothing more.</b> A backup goes only once enough later ones have been read and found
- * whole. One that seems unfinished or damaged does not count, and stays with its content.
+ * whole. One that seems unfinished or damaged does not count, and stays with its content. Of the newest, whose run has
+ * seen to its content and can mend it, only the objects are read of which an older version is about to go.
  *
  * <p><b>Why no other run loses by it.</b> Each writes a list before it looks for content. One with an earlier name can no longer complete.
  * One with a later name is either seen here, or relies only on versions that the cluster still has, which the caller's backup has too.
  */
 record Pruning(Backups backups) {
+    private static final int READS_AT_ONCE = 16;
+
     /**
      * Removes what is older than so many whole backups, the newest of which the caller has just completed.
      *
@@ -32,6 +41,7 @@ record Pruning(Backups backups) {
         }
         var kept = new ArrayList<List<SavedFile>>();
         var unwanted = new ArrayList<String>();
+        var sound = new HashSet<SavedFile>();
         int whole = 0;
         for (String name : names.reversed()) {
             Optional<Backups.Manifest> manifest = backups.manifestOf(name);
@@ -48,8 +58,17 @@ record Pruning(Backups backups) {
                     .filter(list -> backups.duplicated(list).read().isPresent())
                     .toList());
             if (kept.getLast().equals(lists)
-                    && manifest.filter(this::hasAllElse).isPresent()) {
+                    && manifest.filter(this::hasAllElse).isPresent()
+                    && (names.size() <= count
+                            || name.equals(own)
+                            || hasItsOwnContent(name, lists, newest.get().lists(), sound))) {
                 whole++;
+            }
+        }
+        for (String name : unwanted) {
+            Optional<String> fault = faultInSuccessors(name, newest.get().lists(), sound);
+            if (fault.isPresent()) {
+                return Optional.of(fault.get() + ". Run backup with --verify");
             }
         }
         for (String name : unwanted) {
@@ -61,7 +80,46 @@ record Pruning(Backups backups) {
         return Optional.empty();
     }
 
-    /** Its content is shared with other backups, and is not read. */
+    /** No later run looks at a file that the cluster's versions no longer need. */
+    private boolean hasItsOwnContent(
+            String backup, List<SavedFile> lists, List<SavedFile> newest, Set<SavedFile> sound) {
+        var shared = new VersionCursor(backups.versionsIn(newest));
+        Optional<String> fault = firstFault(
+                backups.versionsIn(lists).filter(version -> shared.find(version).isEmpty()), sound);
+        fault.ifPresent(text ->
+                System.err.println("driftwood: the backup " + backup + " is not whole, and does not count: " + text));
+        return fault.isEmpty();
+    }
+
+    /** In the newest backup's versions of the objects that have another in this one. */
+    private Optional<String> faultInSuccessors(String backup, List<SavedFile> newest, Set<SavedFile> sound)
+            throws IOException {
+        var later = new AtomicReference<>(new VersionCursor(backups.versionsIn(newest)));
+        return firstFault(
+                backups.readableVersionsOf(backup).flatMap(version -> {
+                    VersionCursor cursor = later.updateAndGet(
+                            at -> at.hasPassed(version) ? new VersionCursor(backups.versionsIn(newest)) : at);
+                    return cursor.find(version).isPresent() ? Stream.empty() : cursor.ofLastObject().stream();
+                }),
+                sound);
+    }
+
+    /** @param sound the files that need not be read again */
+    private Optional<String> firstFault(Stream<SavedVersion> versions, Set<SavedFile> sound) {
+        return versions.flatMap(version -> version.content().stream())
+                .filter(file -> !sound.contains(file))
+                .gather(Gatherers.mapConcurrent(
+                        READS_AT_ONCE, file -> Map.entry(file, file.faultIn(backups.storage()))))
+                .flatMap(read -> {
+                    if (read.getValue().isEmpty()) {
+                        sound.add(read.getKey());
+                    }
+                    return read.getValue().stream();
+                })
+                .findFirst();
+    }
+
+    /** But for its lists and its content. */
     private boolean hasAllElse(Backups.Manifest manifest) {
         return manifest.unreadable().isEmpty()
                 && manifest.modules().values().stream()

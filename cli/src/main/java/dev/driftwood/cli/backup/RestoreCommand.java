@@ -30,8 +30,9 @@ import picocli.CommandLine.Option;
 public final class RestoreCommand implements Runnable {
     private static final int READS_AT_ONCE = 16;
     private static final String NOT_IN_A_BACKUP = """
-            A backup has no invocations' records, jobs, unfinished uploads or waiting events. So a call that is sent again runs \
-            again, and triggers never run for writes that they had yet to handle. Objects that changed together during the \
+            A backup has no invocations' records, jobs, workflows, unfinished uploads or waiting events. So a call that is sent again runs \
+            again, and triggers never run for writes that they had yet to handle. It has neither functions' secrets nor buckets' \
+            origins, so set those again. Objects that changed together during the \
             backup may be from different moments.""";
 
     @Option(names = "--from", required = true, paramLabel = "PLACE", description = "A folder, or s3://BUCKET/PREFIX.")

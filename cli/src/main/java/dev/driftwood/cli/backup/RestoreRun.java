@@ -5,7 +5,6 @@ import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
-import java.net.http.HttpRequest.BodyPublisher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +30,7 @@ record RestoreRun(Nodes nodes, RestoreSource source) {
                 .flatMap(Optional::stream)
                 .collect(Collectors.toSet());
         Set<String> begun = incomplete.stream()
-                .filter(bucket -> nodes.versions(bucket, "").findAny().isPresent())
+                .filter(bucket -> nodes.versionsHere(bucket, "").findAny().isPresent())
                 .collect(Collectors.toSet());
         try (var progress = new Progress("restored", " of " + Progress.amount(manifest.versions(), manifest.bytes()))) {
             source.objects(which)
@@ -85,9 +84,8 @@ record RestoreRun(Nodes nodes, RestoreSource source) {
         List<SavedFile> module = Stream.ofNullable(source.manifest().modules().get(entry.module()))
                 .toList();
         module.forEach(_ -> System.err.println("driftwood: deploying " + entry.name()));
-        Response reply =
-                Replies.require(nodes.send(node -> (module.isEmpty() ? node : node.withTimeout(DEPLOYMENT_WAIT))
-                        .send("POST", target, source.body(entry, module))));
+        Response reply = Replies.require(nodes.send(node ->
+                source.post(module.isEmpty() ? node : node.withTimeout(DEPLOYMENT_WAIT), target, entry, module)));
         return reply.json();
     }
 
@@ -157,10 +155,12 @@ record RestoreRun(Nodes nodes, RestoreSource source) {
         long replaced = !earlier.isEmpty()
                 ? earlier.getLast().version().noncurrentMillis()
                 : version.hadPredecessor() ? version.modifiedMillis() : 0;
-        BodyPublisher body = source.body(
-                Map.of("version", version, "follows", follows, "highest", highest, "replaced_millis", replaced),
-                next.content());
-        return nodes.send(node -> Nodes.forBytes(node, version.size())
-                .send("POST", "/v1/backup/versions" + NodeClient.path(next.bucket()), body));
+        Map<String, Object> restoration =
+                Map.of("version", version, "follows", follows, "highest", highest, "replaced_millis", replaced);
+        return nodes.send(node -> source.post(
+                Nodes.forBytes(node, version.size()),
+                "/v1/backup/versions" + NodeClient.path(next.bucket()),
+                restoration,
+                next.content()));
     }
 }

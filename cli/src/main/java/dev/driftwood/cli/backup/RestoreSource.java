@@ -1,10 +1,15 @@
 package dev.driftwood.cli.backup;
 
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -127,13 +132,28 @@ final class RestoreSource {
         }
     }
 
-    /** One line of JSON, and then the bytes that it describes. */
-    BodyPublisher body(Object description, List<SavedFile> content) {
-        return BodyPublishers.concat(Stream.concat(
-                        Stream.of(BodyPublishers.ofString(Json.compact(description) + "\n")),
-                        content.stream()
-                                .map(file -> BodyPublishers.fromPublisher(
-                                        BodyPublishers.ofInputStream(() -> file.open(backups.storage())), file.size())))
-                .toArray(BodyPublisher[]::new));
+    /** Posts one line of JSON, and then the bytes that it describes. */
+    Response post(NodeClient node, String target, Object description, List<SavedFile> content) {
+        // The HTTP library closes no stream of a request that fails, and each holds a connection or a descriptor.
+        var opened = new ArrayList<InputStream>();
+        var parts = new ArrayList<>(List.of(BodyPublishers.ofString(Json.compact(description) + "\n")));
+        try {
+            for (SavedFile file : content) {
+                InputStream bytes = file.open(backups.storage());
+                opened.add(bytes);
+                parts.add(BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(() -> bytes), file.size()));
+            }
+            return node.send("POST", target, BodyPublishers.concat(parts.toArray(BodyPublisher[]::new)));
+        } finally {
+            opened.forEach(RestoreSource::close);
+        }
+    }
+
+    private static void close(InputStream file) {
+        try {
+            file.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -168,7 +168,8 @@ final class S3Storage implements Storage {
     /** It goes on from where a transfer broke. */
     private final class Download extends InputStream {
         private final String name;
-        private @Nullable ResponseInputStream<GetObjectResponse> body;
+        private volatile @Nullable ResponseInputStream<GetObjectResponse> body;
+        private volatile boolean isClosed;
         private long position;
 
         Download(String name) {
@@ -201,29 +202,42 @@ final class S3Storage implements Storage {
             try {
                 return connected().read(into, offset, most);
             } catch (IOException e) {
-                close();
+                disconnect();
                 throw SdkClientException.create("the transfer of " + name + " broke: " + e.getMessage(), e);
             }
         }
 
+        /** Another thread may close it while this one reads. */
         private InputStream connected() throws IOException {
-            if (body == null) {
-                body = s3.getObject(get ->
+            ResponseInputStream<GetObjectResponse> open = body;
+            if (open == null && !isClosed) {
+                open = s3.getObject(get ->
                         get.bucket(bucket).key(prefix + name).range(position == 0 ? null : "bytes=" + position + "-"));
+                body = open;
                 // HTTP lets a server ignore a range.
-                if (body.response().contentRange() == null) {
-                    body.skipNBytes(position);
+                if (open.response().contentRange() == null) {
+                    open.skipNBytes(position);
                 }
             }
-            return body;
+            if (open == null || isClosed) {
+                disconnect();
+                throw new IllegalStateException(name + " has been closed");
+            }
+            return open;
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            disconnect();
         }
 
         /** Closing the body would read all the rest. One that was read to its end has given its connection back. */
-        @Override
-        public void close() {
-            if (body != null) {
-                body.abort();
-                body = null;
+        private void disconnect() {
+            ResponseInputStream<GetObjectResponse> open = body;
+            body = null;
+            if (open != null) {
+                open.abort();
             }
         }
     }

@@ -1,12 +1,15 @@
 package dev.driftwood.cli.backup;
 
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.cli.client.CertificateAuthority;
 import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -16,6 +19,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -78,9 +82,23 @@ final class StorageOptions {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                 .overrideConfiguration(client -> client.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .httpClientBuilder(connections())
                 .credentialsProvider(keys);
         endpoint.ifPresent(s3::endpointOverride);
         String[] parts = (place.substring(S3.length()).replaceFirst("/+$", "") + "/").split("/", 2);
         return new S3Storage(s3.build(), parts[0], parts[1], clock);
+    }
+
+    /** Each request to a node may hold one, and they are opened only as they are needed. */
+    private Apache5HttpClient.Builder connections() {
+        var http = Apache5HttpClient.builder().maxConnections(Integer.MAX_VALUE);
+        List<Path> authorities = Stream.of("AWS_CA_BUNDLE", "DRIFTWOOD_CA")
+                .flatMap(variable -> Stream.ofNullable(System.getenv(variable)))
+                .filter(file -> !file.isEmpty())
+                .map(Path::of)
+                .toList();
+        return authorities.isEmpty()
+                ? http
+                : http.tlsTrustManagersProvider(() -> CertificateAuthority.besideThePublicOnes(authorities));
     }
 }

@@ -61,9 +61,8 @@ public final class UndeleteCommand implements Runnable {
             throw new CommandException("the version of that time is not kept, or the next is dated in the future, for "
                     + result.unknown() + " of the objects, which were left alone");
         }
-        run.mayLackDeletesUntil().ifPresent(date -> {
-            throw new CommandException("deletes up to " + date + " may no longer be kept, since they are older than"
-                    + " store.keep_deleted or disks were short of room. Only a backup has what they removed");
+        run.doubt().ifPresent(why -> {
+            throw new CommandException(why);
         });
     }
 

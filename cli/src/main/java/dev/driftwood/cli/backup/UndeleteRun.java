@@ -37,6 +37,8 @@ final class UndeleteRun {
     private final boolean isVersioned;
     private final boolean hasHistories;
     private long droppedMillis;
+    private long uncopiedMillis;
+    private volatile long unmarkedMillis;
 
     enum Change {
         RESTORED,
@@ -49,7 +51,13 @@ final class UndeleteRun {
     /** A key's first kept delete after the time, or else its last. Its version became noncurrent by that delete. */
     record Deleted(Version version, long lastDeleted) {}
 
-    record Page(List<Deleted> objects, boolean more, String after, long droppedMillis) {}
+    record Page(
+            List<Deleted> objects,
+            boolean more,
+            String after,
+            long droppedMillis,
+            long uncopiedMillis,
+            long unmarkedMillis) {}
 
     UndeleteRun(Nodes nodes, String bucket, long millis, boolean isDryRun) {
         this.nodes = nodes;
@@ -66,9 +74,13 @@ final class UndeleteRun {
     Map<Change, Long> putBack(String prefix) {
         Map<Change, Long> counts = new EnumMap<>(Change.class);
         Consumer<Change> count = change -> counts.merge(change, 1L, Long::sum);
-        Set<String> done = new HashSet<>();
+        Set<String> uncopied =
+                new OriginObjects(nodes).copyDisplaced(bucket, prefix, displaced -> displaced.millis() > millis);
+        uncopied.forEach(_ -> count.accept(Change.UNKNOWN));
+        Set<String> done = new HashSet<>(uncopied);
         try (var progress = new Progress("went through", " so far")) {
             deletedUnder(prefix)
+                    .filter(deleted -> !uncopied.contains(deleted.version().key()))
                     .filter(deleted -> deleted.version().noncurrentMillis() >= millis - DATE_TOLERANCE.toMillis())
                     .peek(deleted -> {
                         progress.add(deleted.version());
@@ -82,7 +94,7 @@ final class UndeleteRun {
                     }))
                     .forEach(count);
             if (hasHistories) {
-                nodes.versions(bucket, prefix)
+                nodes.versionsHere(bucket, prefix)
                         .filter(version -> !done.contains(version.key()))
                         .peek(progress::add)
                         .gather(Version.byObject(Version::key))
@@ -94,15 +106,22 @@ final class UndeleteRun {
         return counts;
     }
 
-    /** After the run. A shard knows this only of all its buckets together, so it says nothing about one whose deletes are versions. */
-    Optional<Instant> mayLackDeletesUntil() {
-        return Optional.of(Instant.ofEpochMilli(droppedMillis))
-                .filter(_ -> !isVersioned && droppedMillis > Math.max(0, millis));
+    /** After the run: why more may have been lost since that time than it has met. */
+    Optional<String> doubt() {
+        if (droppedMillis > Math.max(0, millis)) {
+            return Optional.of(
+                    "deletes up to " + Instant.ofEpochMilli(droppedMillis)
+                            + " may no longer be kept, since they are older than"
+                            + " store.keep_deleted or than a restore, or disks were short of room. Only a backup has what they removed");
+        }
+        return Optional.of("objects that were deleted or replaced up to " + Instant.ofEpochMilli(uncopiedMillis)
+                        + " may not have been copied from the bucket's origin before that. Only that store has them")
+                .filter(_ -> uncopiedMillis > Math.max(0, millis));
     }
 
     private Stream<Deleted> deletedUnder(String prefix) {
         return Stream.iterate(
-                        Optional.of(new Page(List.of(), true, "", 0)),
+                        Optional.of(new Page(List.of(), true, "", 0, 0, 0)),
                         Optional::isPresent,
                         page -> page.filter(Page::more).map(last -> pageAfter(prefix, last.after())))
                 .flatMap(page -> page.orElseThrow().objects().stream());
@@ -113,6 +132,8 @@ final class UndeleteRun {
         Page page = Json.parse(
                 Replies.require(nodes.send(node -> node.send("GET", target))).text(), Page.class);
         droppedMillis = Math.max(droppedMillis, page.droppedMillis());
+        uncopiedMillis = page.uncopiedMillis();
+        unmarkedMillis = page.unmarkedMillis();
         return page;
     }
 
@@ -156,7 +177,9 @@ final class UndeleteRun {
         // A version without an id has destroyed whatever it replaced.
         if (isNextMisdated
                 || last.map(version -> version.mayHaveGivenWayAt(millis))
-                        .orElse(oldest.versionId() == 0 || oldest.hadPredecessor())) {
+                        .orElse(oldest.versionId() == 0
+                                || oldest.hadPredecessor()
+                                || oldest.modifiedMillis() <= unmarkedMillis)) {
             System.err.println("driftwood: cannot tell what " + Json.compact(bucket + "/" + key) + " was at that time");
             return Change.UNKNOWN;
         }

@@ -1,5 +1,6 @@
 package dev.driftwood.cli.backup;
 
+import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.tooling.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,11 @@ record Version(
     /** The same in a cluster that was restored from this one. Tags change in place, so the metadata is no part of it. */
     String identity() {
         return Json.compact(List.of(key, etag, size, modifiedMillis));
+    }
+
+    /** Such a version lacks its metadata, and its bytes cannot be read before it has been copied. */
+    boolean onlyAtItsOrigin() {
+        return number == ObjectVersion.NOT_COPIED;
     }
 
     /** For a time after it was made. */

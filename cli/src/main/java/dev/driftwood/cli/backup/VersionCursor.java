@@ -2,6 +2,7 @@ package dev.driftwood.cli.backup;
 
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -37,6 +38,11 @@ final class VersionCursor {
             }
         }
         return Optional.ofNullable(ofObject.get(wanted.version().identity()));
+    }
+
+    /** All that the list has of the object that was last asked for. */
+    List<SavedVersion> ofLastObject() {
+        return List.copyOf(ofObject.values());
     }
 
     private Optional<SavedVersion> advance() {

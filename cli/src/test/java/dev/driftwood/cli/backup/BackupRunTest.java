@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +50,7 @@ class BackupRunTest implements MonotonicClock {
     /** Of the bucket's shard, from when the bucket has been listed. */
     private volatile Duration outage = Duration.ZERO;
 
+    private volatile String edition = "";
     private volatile long downUntilNanos;
     private volatile boolean isListed;
     private long scrubbedBytes = Scrub.USUAL_BYTES;
@@ -128,6 +134,87 @@ class BackupRunTest implements MonotonicClock {
 
         assertThat(contentOf(whole)).containsExactly("a", "b", "c");
         assertThat(contentOf(lacking)).containsExactly("e");
+    }
+
+    @Test
+    void aBackupWhoseOwnContentIsDamagedTakesNoWholeOnesPlace() throws IOException {
+        String whole = begin().run().backup();
+        keys = List.of("d");
+        damageContentOf(begin().run().backup());
+        keys = List.of("e");
+
+        assertThat(new Pruning(backups).keep(2, begin().run().backup())).isEmpty();
+
+        assertThat(contentOf(whole)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void anOldVersionStaysWhileItsSuccessorIsDamaged() throws IOException {
+        String old = begin().run().backup();
+        edition = "edited";
+        String newest = begin().run().backup();
+        damageContentOf(newest);
+
+        assertThat(new Pruning(backups).keep(1, newest)).get().asString().contains("is damaged");
+
+        assertThat(contentOf(old)).containsExactly("a", "b", "c");
+    }
+
+    /** It takes connections, as a paused process does. */
+    @Test
+    void aSilentNodeIsPassedOver() throws IOException {
+        keys = List.of("abcdefghijklmnopqrst".split(""));
+        try (var paused = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+            var nodes = new Nodes(
+                    List.of(
+                            clientOf(paused.getLocalPort()).withTimeout(Duration.ofDays(1)),
+                            clientOf(node.getAddress().getPort())),
+                    this);
+
+            assertThat(contentOf(new BackupRun(nodes, backups, Optional.empty(), 0)
+                            .run()
+                            .backup()))
+                    .isEqualTo(keys);
+        }
+    }
+
+    @Test
+    void aSendThatFailsClosesWhatItHasOpened() throws IOException {
+        String name = begin().run().backup();
+        var open = new AtomicInteger();
+        InvocationHandler counting = (_, method, arguments) -> {
+            Object result = method.invoke(backups.storage(), arguments);
+            if (!(result instanceof InputStream file)) {
+                return result;
+            }
+            open.incrementAndGet();
+            return new FilterInputStream(file) {
+                @Override
+                public void close() throws IOException {
+                    open.decrementAndGet();
+                    super.close();
+                }
+            };
+        };
+        var source = new RestoreSource(
+                new Backups((Storage)
+                        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, counting)),
+                "place",
+                Optional.of(name));
+        List<SavedFile> content =
+                source.objects(_ -> true).findFirst().orElseThrow().getFirst().content();
+        NodeClient gone = clientOf(node.getAddress().getPort());
+        node.stop(0);
+
+        assertThatThrownBy(() -> source.post(gone, "/", "any", content)).isInstanceOf(NoReplyException.class);
+
+        assertThat(open).hasValue(0);
+    }
+
+    private void damageContentOf(String backup) throws IOException {
+        for (SavedVersion saved : backups.versionsIn(manifestOf(backup).lists()).toList()) {
+            Files.writeString(((FolderStorage) backups.storage()).root().resolve(saved.contentName()), "?");
+        }
     }
 
     @Test
@@ -244,9 +331,15 @@ class BackupRunTest implements MonotonicClock {
     }
 
     private BackupRun begin() throws IOException {
-        var client = new NodeClient(
-                URI.create("http://127.0.0.1:" + node.getAddress().getPort()), "token");
-        return new BackupRun(new Nodes(List.of(client), this), backups, Optional.empty(), scrubbedBytes);
+        return new BackupRun(
+                new Nodes(List.of(clientOf(node.getAddress().getPort())), this),
+                backups,
+                Optional.empty(),
+                scrubbedBytes);
+    }
+
+    private static NodeClient clientOf(int port) {
+        return new NodeClient(URI.create("http://127.0.0.1:" + port), "token");
     }
 
     private Backups.Manifest manifestOf(String name) throws IOException {
@@ -267,12 +360,13 @@ class BackupRunTest implements MonotonicClock {
                         1,
                         List.of(
                                 new Backups.CatalogEntry("buckets", "box", "", ""),
-                                new Backups.CatalogEntry("functions", "tool", "", "hash"))));
+                                new Backups.CatalogEntry("functions", "tool", "", "hash")),
+                        List.of()));
             case "box" ->
                 Json.compact(Map.of(
                         "versions",
                         keys.stream()
-                                .map(key -> Map.of("key", key, "version_id", 7, "size", 1, "etag", key))
+                                .map(key -> Map.of("key", key, "version_id", 7, "size", 1, "etag", key + edition))
                                 .toList()));
             default -> last;
         };

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.base.MonotonicClock;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -122,6 +123,16 @@ class S3StorageTest implements MonotonicClock {
         failsToRead = true;
 
         assertThat(file.faultIn(storage)).get().asString().contains("in/file cannot be read");
+    }
+
+    @Test
+    void aDownloadThatIsClosedDoesNotConnectAgain() throws IOException {
+        InputStream download = storage.open(write().name());
+        assertThat(download.read()).isEqualTo('0');
+
+        download.close();
+
+        assertThatThrownBy(download::read).hasMessageContaining("closed");
     }
 
     @Test

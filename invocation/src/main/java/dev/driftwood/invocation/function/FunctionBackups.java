@@ -58,18 +58,20 @@ public final class FunctionBackups {
                 Deployer.OWNER);
     }
 
-    /** For a function whose module the backup lacks. Its next deployment would otherwise get every grant. */
+    /** For a function whose module the backup lacks. Its next deployment would otherwise get every grant, or those of a namesake. */
     public void restoreSettings(String name, ByteString saved, Deadline deadline) throws IOException {
         FunctionRecord record = FunctionRecord.parseFrom(saved);
-        FunctionRecord awaiting = FunctionRecord.newBuilder()
-                .setAwaited(record.hasCode() ? record.getCode() : record.getAwaited())
-                .build();
-        var _ = services.catalog()
-                .change(
-                        deadline,
-                        transaction ->
-                                transaction.get(FunctionCatalog.FUNCTIONS, name).isEmpty()
-                                        && transaction.put(FunctionCatalog.FUNCTIONS, name, awaiting) > 0);
+        var _ = services.catalog().change(deadline, transaction -> {
+            long version = FunctionCatalog.nextVersion(transaction);
+            FunctionCatalog.point(
+                    transaction,
+                    name,
+                    FunctionRecord.newBuilder()
+                            .setVersion(version)
+                            .setAwaited(record.hasCode() ? record.getCode() : record.getAwaited())
+                            .build());
+            return version;
+        });
     }
 
     private static Optional<StoredCode> originalOf(CatalogSnapshot catalog, String hash) {
