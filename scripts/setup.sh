@@ -60,6 +60,13 @@ need_go() {
   fi
 }
 
+# Debian has no MinIO. Without micromamba, the test of moving in from one is skipped.
+need_minio() {
+  if [ ! -x "$root/build/tools/minio/bin/minio" ] && present micromamba; then
+    micromamba create --quiet --yes --prefix "$root/build/tools/minio" --channel conda-forge minio-server >&2
+  fi
+}
+
 # need_npm_packages FOLDER NAME: installs what that folder's package.json lists into build/NAME.
 need_npm_packages() {
   local source=$root/$1 installed=$root/build/$2

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.client.InvocationReply;
 import dev.driftwood.client.NoReplyException;
 import dev.driftwood.client.NodeClient;
@@ -15,6 +17,8 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,8 +28,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -133,6 +141,8 @@ class FollowingTest {
         ok(() -> old.put("moved/too-late", "later"));
         assertThat(ok(() -> follow("moved", Map.of())).json().path("state").asText())
                 .isEqualTo("done");
+        assertThat(ended(() -> follow("moved", Map.of("copy_rest", true))).text())
+                .contains("ended before this request");
         Map.of("read", "later", "unread", "old", "replaced", "ours", "late", "later")
                 .forEach((key, text) ->
                         assertThat(ok(() -> site.get("moved/" + key)).text()).isEqualTo(text));
@@ -169,6 +179,71 @@ class FollowingTest {
                 .isFalse();
         ok(() -> site.send("DELETE", "/v1/origins/locked"));
         assertThat(ended(() -> site.get("locked/new")).status()).isEqualTo(404);
+    }
+
+    @Test
+    void anObjectMayHaveAsMuchMetadataAsAPutCanBring() {
+        makeBuckets("described");
+        String[] headers = IntStream.range(0, 300)
+                .boxed()
+                .flatMap(i -> Stream.of("x-amz-meta-" + i, "v"))
+                .toArray(String[]::new);
+        ok(() -> old.put("described/cat", "meow", headers));
+        ok(() -> follow("described", Map.of()));
+
+        assertThat(ok(() -> site.get("described/cat")).header("x-amz-meta-299")).contains("v");
+    }
+
+    @Test
+    void aBackupNamesWhatAnOriginDoesNotGiveAndHasAllElse(@TempDir Path backup) throws IOException {
+        ok(() -> site.createBucket("archive"));
+        ok(() -> site.put("archive/ours", "written here"));
+        var isListed = new AtomicBoolean(true);
+        HttpServer store = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                0,
+                "/",
+                exchange -> answerAsAnArchive(exchange, isListed.get()));
+        store.start();
+        try {
+            ok(() -> follow(
+                    "archive",
+                    Map.of("endpoint", "http://127.0.0.1:" + store.getAddress().getPort())));
+
+            assertThat(NEW.fails("backup", "--to", backup.resolve("first").toString()))
+                    .contains("archive/cold", "InvalidObjectState");
+            assertThat(hasAFileWith(backup.resolve("first"), "bytes of warm")).isTrue();
+            assertThat(ok(() -> site.get("archive/warm")).header("x-amz-meta-title"))
+                    .contains("=?UTF-8?B?YQti?=");
+
+            isListed.set(false);
+            assertThat(NEW.fails("backup", "--to", backup.resolve("second").toString()))
+                    .contains("only at the origin");
+            assertThat(hasAFileWith(backup.resolve("second"), "written here")).isTrue();
+        } finally {
+            ok(() -> site.send("DELETE", "/v1/origins/archive"));
+            store.stop(0);
+        }
+    }
+
+    /** One of its objects cannot be read, and the other has metadata that no header can carry. */
+    private static void answerAsAnArchive(HttpExchange exchange, boolean isListed) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        boolean isRefused = !isListed || path.endsWith("/cold");
+        String listing = Stream.of("cold", "warm")
+                .map(
+                        key -> "<Contents><Key>" + key
+                                + "</Key><Size>13</Size><ETag>e</ETag><LastModified>2019-05-04T03:02:01Z</LastModified></Contents>")
+                .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>"));
+        String body = isRefused
+                ? "<Error><Code>InvalidObjectState</Code></Error>"
+                : path.endsWith("/warm") ? "bytes of warm" : listing;
+        try (exchange) {
+            Map.of("ETag", "e", "Last-Modified", "Sat, 04 May 2019 03:02:01 GMT", "x-amz-meta-title", "a\013b")
+                    .forEach(exchange.getResponseHeaders()::add);
+            exchange.sendResponseHeaders(isRefused ? 403 : 200, body.length());
+            exchange.getResponseBody().write(body.getBytes(ISO_8859_1));
+        }
     }
 
     @Test
