@@ -10,6 +10,7 @@ import dev.driftwood.store.object.OriginCopy;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.wire.OriginRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,7 +68,8 @@ class SlowUploadsTest extends StoreScenario {
 
     @Test
     void copiesFromASlowOriginLeaveRoomForAClientsUpload() throws IOException {
-        var copy = new PutRequest(NAME, Metadata.NONE, Condition.ABSENT).as(new OriginCopy(1, Optional.empty(), false));
+        var copy = new PutRequest(NAME, Metadata.NONE, Condition.ABSENT)
+                .as(new OriginCopy(OriginRecord.newBuilder().setId(1).build(), Optional.empty()));
         var plain = new PutRequest(NAME, Metadata.NONE, Condition.ALWAYS);
         try (var copiers = Executors.newCachedThreadPool()) {
             try {
