@@ -26,7 +26,12 @@ import java.util.Optional;
 
 /** Carries calls between the {@link CallForwarder}s of neighbours, each with its id and exactly its caller's rights. */
 record ForwardingService(
-        Transport transport, MapCache maps, Invocations invocations, Budget memory, MonotonicClock clock)
+        Transport transport,
+        AwaitedForwards awaited,
+        MapCache maps,
+        Invocations invocations,
+        Budget memory,
+        MonotonicClock clock)
         implements CallForwarder.Peers {
     private static final Rpc<ForwardedCall, ForwardedReply> FORWARD = Rpc.of(
                     "invocation.forward", TrafficClass.CONTINUATION, ForwardedCall.parser(), ForwardedReply.parser())
@@ -40,7 +45,11 @@ record ForwardingService(
 
     void deliverTo(CallForwarder forwarder) {
         transport.serve(
-                FORWARD, (call, _) -> pack(forwarder.take(unpack(call), Duration.ofMillis(call.getWaitMillis()))));
+                FORWARD,
+                (call, sender) -> pack(
+                        awaited.isFresh(sender.node(), call.getId())
+                                ? forwarder.take(unpack(call), Duration.ofMillis(call.getWaitMillis()))
+                                : new InvocationReply.Refused(Reason.OVERLOADED, Invocations.FULL)));
     }
 
     @Override
@@ -55,7 +64,8 @@ record ForwardingService(
     @Override
     public InvocationReply send(NodeId peer, InvocationRequest request, Duration wait) throws CallFailed {
         try (var _ = memory.tryTake(SendAdmission.bytesToWait(request))
-                .orElseThrow(() -> new CallFailed.NotSent("this node has no memory for it"))) {
+                        .orElseThrow(() -> new CallFailed.NotSent("this node has no memory for it"));
+                var _ = awaited.begin(request.id())) {
             Deadline deadline = Deadline.after(clock, PATIENCE);
             return unpack(transport.call(peer, FORWARD, pack(request, wait), deadline), request.id());
         }

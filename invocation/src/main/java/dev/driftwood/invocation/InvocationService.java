@@ -22,6 +22,7 @@ import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.SecondSends;
+import dev.driftwood.invocation.home.Standstills;
 import dev.driftwood.invocation.home.TransactionRecovery;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
@@ -145,6 +146,7 @@ public final class InvocationService implements AutoCloseable {
     private final CallForwarder forwarder;
     private final Transport transport;
     private final WaitingSends sends;
+    private final Standstills standstills;
     private final AttemptHeartbeats attemptHeartbeats;
     private final RankClockGossip rankGossip;
     private final Tracing tracing;
@@ -187,6 +189,7 @@ public final class InvocationService implements AutoCloseable {
                 key -> cluster.groups().replica(cluster.maps().current().shardFor(key)),
                 Thread::startVirtualThread);
         earlyRuns.serve(keeper);
+        standstills = homes.standstills();
         breaker = new ShardCircuitBreaker(
                 new MapBasedShardHealth(cluster.maps(), cluster.liveness(), cluster.groups()::isWaitingForWitnesses));
         cluster.store().resolveTransactionsAt(new HomeTransactionDecider(homes, breaker));
@@ -308,7 +311,8 @@ public final class InvocationService implements AutoCloseable {
                         new SecondSends(homes, clock),
                         clock),
                 lostWrites::checked);
-        var forwarding = new ForwardingService(transport, cluster.maps(), invocations, memory, clock);
+        var forwarding = new ForwardingService(
+                transport, new AwaitedForwards(transport, clock), cluster.maps(), invocations, memory, clock);
         forwarder = new CallForwarder(invocations, forwarding, new HotObjects(heat)::firstHotIn, clock);
         forwarding.deliverTo(forwarder);
         renditions = new Renditions(
@@ -424,6 +428,7 @@ public final class InvocationService implements AutoCloseable {
 
     private void tick() {
         try {
+            standstills.tick();
             attemptHeartbeats.send(clock.nanos());
             sends.findLostAttempts((node, age) ->
                     (age.compareTo(WATCH_AFTER) < 0 ? transport.stateOf(node) : transport.watch(node)).isLate());

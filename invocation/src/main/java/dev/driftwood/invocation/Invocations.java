@@ -62,6 +62,8 @@ public final class Invocations implements CallForwarder.Local {
     public InvocationReply invoke(InvocationRequest request, Optional<Origin> origin, Duration wait) {
         var times = new PhaseTimes(submitter.clock(), PhaseTimes.Phase.ADMISSION);
         try {
+            // This comes first, since a send that is refused for overload is passed to a peer, to which it looks new.
+            homes.requireNoLongStandstill();
             return switch (admission.admit(request, origin)) {
                 case SendAdmission.Admitted(var permit) -> {
                     try (permit) {

@@ -64,6 +64,8 @@ record Submitter(
         var send =
                 new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
         try (WaitingSends.Waiter waiter = sends.expect(send)) {
+            // Only from here on does its own age show a standstill.
+            homes.requireNoLongStandstill();
             if (breaker.isOnlySlow(InvocationIds.homeOf(request.getId()))) {
                 send.noteSlowHome();
             }

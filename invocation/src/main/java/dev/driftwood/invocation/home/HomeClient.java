@@ -68,6 +68,7 @@ public final class HomeClient {
     private final RecordRetention retention;
     private final Function<KeyHash, ShardId> shardOf;
     private final SlowHomes slowHomes;
+    private final Standstills standstills;
     private final Map<ShardId, Stamp> stamps = new ConcurrentHashMap<>();
 
     HomeClient(GroupCalls groups) {
@@ -101,6 +102,20 @@ public final class HomeClient {
         this.groups = groups;
         this.retention = retention;
         slowHomes = new SlowHomes(this, shardOf);
+        standstills = new Standstills(clock);
+    }
+
+    public Standstills standstills() {
+        return standstills;
+    }
+
+    /** A send that has waited in this node's socket may have been sent again elsewhere, and have run there and been forgotten since. */
+    public void requireNoLongStandstill() throws HomeUnreachable {
+        if (standstills.longestWait().compareTo(retention.length()) >= 0) {
+            throw new HomeUnreachable(
+                    false,
+                    new NotApplied("this node has just stood still for longer than records are kept; try again"));
+        }
     }
 
     SlowHomes slowHomes() {
@@ -319,7 +334,7 @@ public final class HomeClient {
         return propose(numberOf(transaction), Command.newBuilder().setDecide(decide));
     }
 
-    /** @param isBarred must be set for a direct transaction, and only on the word of its key's shard */
+    /** @param isBarred must be set for a direct transaction, and only if its write can never apply */
     public Verdict abort(Transaction transaction, boolean isBarred, Optional<ObjectName> contested)
             throws HomeUnreachable {
         var abort = Command.Abort.newBuilder().setRound(transaction.number()).setIsBarred(isBarred);
