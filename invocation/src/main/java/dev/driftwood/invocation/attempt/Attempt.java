@@ -204,7 +204,7 @@ public final class Attempt implements CommittingAttempt {
     }
 
     /** The seed is drawn anew for each run, and is kept nowhere but in the run. */
-    public RunInputs inputs(boolean pausesAtLooks) {
+    RunInputs inputs(boolean pausesAtLooks) {
         return new RunInputs(
                 request.getArguments(),
                 RandomSeed.random(),
@@ -316,13 +316,17 @@ public final class Attempt implements CommittingAttempt {
      * Makes it gather a prefix for other invocations. Call it before the function starts, and before {@link #follow}.
      *
      * @param looks those to which the others are known to have the same answers
+     * @param lead names this very run to its gateway
      */
-    public void lead(ByteString work, Collection<String> looks) {
-        lead(Prefix.newBuilder().setWork(work).addAllLooks(looks).setSeed(request.getSeed()));
+    public void lead(ByteString work, Collection<String> looks, long lead) {
+        lead(Prefix.newBuilder().setWork(work).addAllLooks(looks).setLead(lead));
     }
 
-    public void stopLeading() {
+    /** For a leader that has found its work done. Returns that prefix as its own. */
+    public Prefix stopLeadingFor(Prefix found) {
+        long lead = Objects.requireNonNull(leading).getLead();
         leading = null;
+        return found.toBuilder().setLead(lead).build();
     }
 
     private void lead(Prefix.Builder prefix) {

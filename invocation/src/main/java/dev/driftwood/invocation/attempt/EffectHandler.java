@@ -195,12 +195,16 @@ public record EffectHandler(
     /** Runs the function from its beginning until its first effect. */
     public Step start(Attempt attempt, LoadedFunction function, RunSupervisor supervisor) {
         Request request = attempt.request();
-        RunInputs inputs =
-                feature.inputs(attempt, attempt.inputs(attempt.workLed().isPresent()));
+        RunInputs inputs = inputsOf(attempt, attempt.workLed().isPresent());
         return turn(
                 attempt,
                 feature.resumption(attempt, function, supervisor)
                         .orElse(() -> function.start(inputs, Functions.limitsOf(request.getCode()), supervisor)));
+    }
+
+    /** What every run starts from, whether at its function's beginning or at another's prefix. */
+    public RunInputs inputsOf(Attempt attempt, boolean pausesAtLooks) {
+        return feature.inputs(attempt, attempt.inputs(pausesAtLooks));
     }
 
     /** Runs guest code until its next step. */

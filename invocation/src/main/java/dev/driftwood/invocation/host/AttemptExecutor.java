@@ -163,7 +163,8 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
                 function,
                 visit.lodger(),
                 guest -> handler.turn(visit.attempt(), guest),
-                () -> handler.start(visit.attempt(), function, visit.lodger()));
+                () -> handler.start(visit.attempt(), function, visit.lodger()),
+                () -> handler.inputsOf(visit.attempt(), true));
     }
 
     /** Takes over an attempt from another node, unless there is no room for it. */

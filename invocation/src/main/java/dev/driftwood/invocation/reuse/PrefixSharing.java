@@ -12,6 +12,7 @@ import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.wire.Sighting;
@@ -66,12 +67,14 @@ public final class PrefixSharing implements SharedRunListener {
     /**
      * @param turn runs guest code for the attempt on a worker, until its next effect
      * @param afresh does so from the function's beginning
+     * @param inputs what the attempt's run starts from, if it pauses at its looks
      */
     public record Runner(
             LoadedFunction function,
             RunSupervisor supervisor,
             Function<Supplier<Step>, Step> turn,
-            Supplier<Step> afresh) {}
+            Supplier<Step> afresh,
+            Supplier<RunInputs> inputs) {}
 
     private final boolean isOn;
     private final PrefixTable table;
@@ -131,13 +134,12 @@ public final class PrefixSharing implements SharedRunListener {
             return runner.afresh().get();
         }
         long lastLeader = table.lastLeader();
-        long seed = attempt.request().getSeed();
+
         Deadline patience = Deadline.after(mayLead ? PrefixTable.RETENTION : PrefixTable.LEADER_TIMEOUT);
         while (true) {
             var search = new Search(attempt.request());
-            boolean leads =
-                    search.walk(work -> mayLead ? table.join(work, seed, patience) : table.follow(work, patience))
-                            instanceof Running;
+            Entry last = search.walk(work -> mayLead ? table.join(work, patience) : table.follow(work, patience));
+            boolean leads = last instanceof Running;
             Known best = search.best;
             // Others will trust what a leader builds on, so it has to repeat the look-ups after it began to lead.
             boolean isTrusted = mayLead && !leads && best != null && best.leader() > lastLeader;
@@ -148,8 +150,8 @@ public final class PrefixSharing implements SharedRunListener {
                 table.removeStale(best);
                 continue;
             }
-            if (leads) {
-                attempt.lead(search.prints.of(search.looks), search.looks);
+            if (last instanceof Running own) {
+                attempt.lead(search.prints.of(search.looks), search.looks, own.lead());
             }
             return base.isPresent()
                     ? resume(attempt, base.get(), runner)
@@ -171,10 +173,7 @@ public final class PrefixSharing implements SharedRunListener {
                 || !dependencies.wouldAnswerAlike(known.prefix(), attempt)) {
             return Optional.empty();
         }
-        attempt.stopLeading();
-        deliver(
-                attempt,
-                known.prefix().toBuilder().setSeed(attempt.request().getSeed()).build());
+        deliver(attempt, attempt.stopLeadingFor(known.prefix()));
         return Optional.of(resume(attempt, known.prefix(), runner));
     }
 
@@ -218,7 +217,7 @@ public final class PrefixSharing implements SharedRunListener {
                     outcome, new ResourceUsage(Duration.ofNanos(prefix.getCpuNanos()), 0, 0, List.of()));
         }
         MemorySegment encoded = MemorySegment.ofBuffer(prefix.getContinuation().asReadOnlyByteBuffer());
-        var inputs = attempt.inputs(true).reusing(true);
+        RunInputs inputs = runner.inputs().get();
         return runner.turn().apply(() -> {
             try {
                 return runner.function().restoreForAnother(encoded, inputs, runner.supervisor());

@@ -8,6 +8,7 @@ import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.wire.Prefix;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,11 @@ final class PrefixTable {
     /** Nobody is computing the work for others. */
     record Noted() implements Entry {}
 
-    /** @param number counts the leaders of this node, from 1 */
-    record Running(long seed, long number, Deadline timeout, CompletableFuture<Known> result) implements Entry {
+    /**
+     * @param lead is drawn at random, so that no other attempt of the same send has it, nor one from before a restart
+     * @param number counts the leaders of this node, from 1
+     */
+    record Running(long lead, long number, Deadline timeout, CompletableFuture<Known> result) implements Entry {
         boolean hasRoom() {
             return !timeout.hasPassed() && result.getNumberOfDependents() < MAX_WAITERS;
         }
@@ -74,7 +78,7 @@ final class PrefixTable {
     }
 
     /** Returns the prefix, after waiting for it if need be; or {@link Running} if the caller is to lead. */
-    Entry join(ByteString work, long seed, Deadline patience) throws InterruptedException {
+    Entry join(ByteString work, Deadline patience) throws InterruptedException {
         while (!patience.hasPassed()) {
             Entry entry = entries.getIfPresent(work);
             if (entry == null) {
@@ -83,7 +87,10 @@ final class PrefixTable {
                 }
             } else if (needsLeader(entry)) {
                 var mine = new Running(
-                        seed, leaders.incrementAndGet(), Deadline.after(LEADER_TIMEOUT), new CompletableFuture<>());
+                        ThreadLocalRandom.current().nextLong(),
+                        leaders.incrementAndGet(),
+                        Deadline.after(LEADER_TIMEOUT),
+                        new CompletableFuture<>());
                 if (entries.asMap().replace(work, entry, mine)) {
                     return mine;
                 }
@@ -107,7 +114,7 @@ final class PrefixTable {
     void add(Prefix prefix) {
         entries.asMap().computeIfPresent(prefix.getWork(), (_, entry) -> {
             @Nullable Running running = entry instanceof Running is ? is : null;
-            long leader = running != null && running.seed() == prefix.getSeed() ? running.number() : 0;
+            long leader = running != null && running.lead() == prefix.getLead() ? running.number() : 0;
             Deadline review =
                     Deadline.after(RETENTION).atMost(Duration.ofNanos(REVIEW_OVER_CPU * prefix.getCpuNanos()));
             var known = new Known(prefix, leader, review);

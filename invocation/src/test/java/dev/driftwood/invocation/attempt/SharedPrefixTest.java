@@ -3,13 +3,17 @@ package dev.driftwood.invocation.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.wire.Reads;
@@ -27,6 +31,7 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +40,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharedPrefixTest {
     private static final OwnInputQuery SIZE = new OwnInputQuery(OwnInputQuery.Kind.VALUE, "/size");
     private static final String ARGUMENTS = "{'size': 1, 'output': 'mine'}";
+    private static final AttemptTrace.Stop HERE = new AttemptTrace.Stop("s0", new FunctionProfiles());
     private static final AtomicLong SEEDS = new AtomicLong();
 
     private final AtomicInteger lookUps = new AtomicInteger();
@@ -211,6 +219,51 @@ class SharedPrefixTest {
         assertThat(lookUps).hasValue(1);
     }
 
+    @Test
+    void theLatePrefixOfAnEarlierAttemptIsNotTrustedForALaterOneOfTheSameSend() throws Exception {
+        Attempt first = leader();
+        open(first, 1);
+        Attempt late = Attempt.unpack(first.pack(), 1, HERE);
+        List<Future<Boolean>> follow = Stream.generate(() -> Attempt.beginEarly(first.request(), HERE))
+                .limit(2)
+                .map(this::waitAs)
+                .toList();
+        first.share(finished(), sharing);
+        while (follow.stream().noneMatch(Future::isDone)) {
+            Thread.onSpinWait();
+        }
+
+        late.share(finished(), sharing);
+
+        for (Future<Boolean> each : follow) {
+            assertThat(each.get()).isFalse();
+        }
+    }
+
+    @Test
+    void aRunThatIsTakenOverGoesOnWithTheInputsThatItWouldHaveBegunWith() throws Exception {
+        leader().share(
+                        new Step.Yielded(
+                                new Effect.Write("test/out", ByteString.EMPTY, new Condition.Always()), new Computed()),
+                        sharing);
+        Attempt follower = attempt();
+        RunInputs own = follower.inputs(true).reusing(false);
+        List<Object> given = new ArrayList<>();
+        var function = (LoadedFunction) Proxy.newProxyInstance(
+                LoadedFunction.class.getClassLoader(), new Class<?>[] {LoadedFunction.class}, (_, _, arguments) -> {
+                    given.add(arguments[1]);
+                    return finished();
+                });
+
+        var _ = sharing.start(
+                follower,
+                true,
+                new PrefixSharing.Runner(
+                        function, RunSupervisor.UNBOUNDED, Supplier::get, () -> finished(), () -> own));
+
+        assertThat(given).containsExactly(own);
+    }
+
     /** A state that is worth sharing. */
     private record Computed() implements Continuation {
         @Override
@@ -285,8 +338,8 @@ class SharedPrefixTest {
     /** An attempt that runs for itself comes to an effect, and one that takes a prefix over has finished. */
     private boolean follows(Attempt attempt) throws InterruptedException {
         var opens = new Step.Yielded(new Effect.Open("test/source"), new Reserving(RunSupervisor.UNBOUNDED, 0));
-        var runner =
-                new PrefixSharing.Runner(Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens, () -> opens);
+        var runner = new PrefixSharing.Runner(
+                Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens, () -> opens, () -> attempt.inputs(true));
         return sharing.start(attempt, true, runner) instanceof Step.Finished;
     }
 
@@ -310,6 +363,6 @@ class SharedPrefixTest {
                 .setSeed(SEEDS.incrementAndGet())
                 .setArguments(arguments.replace('\'', '"'))
                 .setCode(grants.applyTo(Code.getDefaultInstance()));
-        return Attempt.begin(granted.build(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+        return Attempt.begin(granted.build(), HERE);
     }
 }
