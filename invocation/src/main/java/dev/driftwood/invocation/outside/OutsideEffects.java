@@ -25,7 +25,7 @@ import java.util.Optional;
  * Answers a function's settings and its requests to other services. It waits for a reply without a core, and may be spilled meanwhile.
  *
  * <p><b>What can repeat.</b> A function that has been granted an origin runs only once it is accepted, is never hedged, and shares no work.
- * So a request is repeated only by a later run of the same invocation, under the same key.
+ * So a request is repeated only by a later run of the same invocation. {@link IdempotencyKeys} says when it has the same key.
  */
 public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswerer inner) implements EffectAnswerer {
     private static final int MAX_REQUESTS = 100;
@@ -71,7 +71,8 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
     private EffectAnswer fetch(Effect.Fetch fetch, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
         OutsideProgress before = attempt.outside();
-        OutsideRequest request = OutsideRequests.describe(fetch, attempt.request(), before.getRequests());
+        ByteString digest = IdempotencyKeys.digestOf(fetch, attempt);
+        OutsideRequest request = OutsideRequests.describe(fetch, attempt.request(), IdempotencyKeys.textOf(digest));
         OutsideProgress.Builder after = before.toBuilder().setRequests(before.getRequests() + 1);
         if (fetch.isAfterCommit()) {
             after.addAfterCommit(request);
@@ -82,10 +83,14 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
         if (objection.isPresent()) {
             return new EffectAnswer.Rejected(objection.get());
         }
-        attempt.askedOutside(after.build());
-        if (fetch.isAfterCommit()) {
-            return QUEUED;
-        }
+        EffectAnswer answer = fetch.isAfterCommit() ? QUEUED : send(request, fetch, rest, buffer);
+        attempt.askedOutside(
+                after.setDigest(IdempotencyKeys.followedBy(digest, answer)).build());
+        return answer;
+    }
+
+    private EffectAnswer send(OutsideRequest request, Effect.Fetch fetch, Continuation rest, ReadBuffer buffer)
+            throws PermanentFailureException, SupersededException {
         try {
             return client.send(
                     request,
@@ -112,7 +117,7 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
         } else if (fetch.isAfterCommit() && fetch.object().isPresent()) {
             return Optional.of("a request that is sent after the commit cannot have an object as its body");
         } else if (after.getAfterCommitCount() > MAX_REQUESTS_AFTER_COMMIT
-                || after.getSerializedSize() > MAX_BYTES_AFTER_COMMIT) {
+                || after.toBuilder().clearDigest().build().getSerializedSize() > MAX_BYTES_AFTER_COMMIT) {
             return Optional.of("after its commit a function may send " + MAX_REQUESTS_AFTER_COMMIT + " requests, of "
                     + MAX_BYTES_AFTER_COMMIT + " bytes in all");
         }

@@ -1,14 +1,10 @@
 package dev.driftwood.invocation.outside;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.HeaderPart;
-import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.Environment;
 import dev.driftwood.invocation.wire.OutsideRequest;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.workflow.Steps;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -58,12 +54,8 @@ final class OutsideRequests {
                 .map(secret -> "may not use the secret " + secret + ": deploy it with --secret " + secret);
     }
 
-    /**
-     * Every attempt has the accepted request's seed, so the n-th request of each has the same key.
-     *
-     * @param ordinal how many requests the run has made before this one
-     */
-    static OutsideRequest describe(Effect.Fetch fetch, Request invocation, int ordinal) {
+    /** @param key is left out if the function has set its own */
+    static OutsideRequest describe(Effect.Fetch fetch, Request invocation, String key) {
         var request = OutsideRequest.newBuilder()
                 .setMethod(fetch.method())
                 .setUrl(fetch.url())
@@ -75,18 +67,7 @@ final class OutsideRequests {
                         .setText(part.text())
                         .setSecret(part.secret()));
         if (fetch.headers().stream().noneMatch(part -> part.name().equalsIgnoreCase(KEY_HEADER))) {
-            ByteString key = invocation.hasStep()
-                    ? RequestDigests.of(
-                            ByteString.EMPTY,
-                            invocation.getStep().getWorkflow(),
-                            ByteString.copyFromUtf8(Steps.workOf(invocation) + " " + ordinal))
-                    : RequestDigests.of(
-                            ByteString.EMPTY,
-                            invocation.getId(),
-                            ByteString.copyFromUtf8(invocation.getSeed() + " " + ordinal));
-            request.addHeadersBuilder()
-                    .setName(KEY_HEADER)
-                    .setText(HexFormat.of().formatHex(key.toByteArray()));
+            request.addHeadersBuilder().setName(KEY_HEADER).setText(key);
         }
         return request.build();
     }
