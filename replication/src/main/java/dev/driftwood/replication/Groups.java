@@ -37,6 +37,11 @@ public interface Groups extends GroupCalls {
     /** Asks the group's replicas, until one of them says that it leads. */
     Optional<NodeId> askForLeader(GroupId group, Deadline deadline);
 
+    /** The same, but if only others reach the leader, it returns a follower that does. Commands go that way too. */
+    default Optional<NodeId> askForWayToLeader(GroupId group, Deadline deadline) {
+        return askForLeader(group, deadline);
+    }
+
     /**
      * Has a shard begin to split in two. It then finishes by itself, whatever fails, as soon as it has a majority.
      *

@@ -307,6 +307,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     @Override
+    public Optional<NodeId> askForWayToLeader(GroupId group, Deadline deadline) {
+        return router.askForWayToLeader(group, deadline);
+    }
+
+    @Override
     public Optional<NodeId> leader(GroupId group) {
         return router.leader(group);
     }

@@ -13,6 +13,11 @@ public interface Replica {
     /** Whether it believes that it leads, and has applied everything from earlier terms. It may have been deposed. */
     boolean isLeader();
 
+    /** Whether, as far as a leader knows, enough disks have room for even the commands that may use their reserve. */
+    default boolean hasRoomForCommands() {
+        return true;
+    }
+
     /** The election term that it is in. A replica that leads in a later term has been deposed in between. */
     long term();
 

@@ -239,6 +239,7 @@ final class ScriptedLog {
         private volatile Runnable beforeLocalRead = () -> {};
         private Supplier<FileHoldings> holdings = () -> FileHoldings.NO_FILES;
         private volatile boolean leads;
+        private volatile Optional<NodeId> relay = Optional.empty();
         private volatile CommandGate gate = CommandGate.OPEN;
 
         View(NodeId self) {
@@ -316,8 +317,18 @@ final class ScriptedLog {
         }
 
         @Override
+        public Optional<NodeId> askForWayToLeader(GroupId group, Deadline deadline) {
+            return relay.or(() -> leader);
+        }
+
+        /** From now on it finds no leader, but only this follower. */
+        void reachLeaderOnlyBy(NodeId follower) {
+            relay = Optional.of(follower);
+        }
+
+        @Override
         public Optional<NodeId> leader(GroupId group) {
-            return leader;
+            return leader.filter(_ -> relay.isEmpty());
         }
 
         @Override

@@ -76,6 +76,15 @@ class TurnsTest extends StoreScenario {
     }
 
     @Test
+    void aNodeThatCannotReachTheLeaderGetsItsTurnsByWayOfAFollower() {
+        outsider.groups().reachLeaderOnlyBy(b.transport().self());
+        var secondKey = new KeyLock(1, 1, true, false);
+
+        eventually()
+                .until(() -> outsider.store().lookUpInTurn(NAME, secondKey, deadline()) instanceof LockAnswer.Granted);
+    }
+
+    @Test
     void waitersAndHoldersLeaveNothingInTheLog() {
         long before = rig.log.proposedBytes();
 

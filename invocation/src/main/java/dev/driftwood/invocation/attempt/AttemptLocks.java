@@ -48,6 +48,9 @@ final class AttemptLocks {
 
     private final Attempt attempt;
     private final PackedTurns.Builder state;
+    /** The key of its commit's one blind append, whose turn it shares with others. A run that has one no longer moves. */
+    private Optional<String> shared = Optional.empty();
+
     private volatile boolean isHolding;
     private volatile boolean isAsking;
     private volatile Runnable extension = () -> {};
@@ -109,7 +112,7 @@ final class AttemptLocks {
 
     /**
      * Takes the turns that its commit still lacks. Transactions that replace the same keys without reading them would abort one another,
-     * so those queue too.
+     * so those queue too. One blind append beside other keys shares its turn, since it must not wait for that once it holds the others.
      *
      * @param commits those that are likeliest to have rivals first, since it takes only a few turns
      */
@@ -122,8 +125,17 @@ final class AttemptLocks {
             store.guardFor(attempt)
                     .checkMayHold(commits.stream().map(KeyCommit::key).toList());
         }
-        boolean stagesAppends =
-                commits.stream().filter(AttemptLocks::isBlindAppend).count() > 1;
+        List<String> appends = commits.stream()
+                .filter(AttemptLocks::isBlindAppend)
+                .map(KeyCommit::key)
+                .toList();
+        boolean stagesAppends = appends.size() > 1;
+        shared = appends.stream()
+                .filter(key -> !stagesAppends
+                        && commits.size() > 1
+                        && !state.getIsInLine()
+                        && !state.getHeldList().contains(key))
+                .findFirst();
         Stream<String> blind = commits.stream()
                 .filter(commit -> commits.size() > 1 && !state.getIsInLine())
                 .filter(commit -> isBlindReplacement(commit) || (stagesAppends && isBlindAppend(commit)))
@@ -155,13 +167,13 @@ final class AttemptLocks {
 
     /** Returns the state of each key whose turn it has had to ask for. */
     private Map<String, StoredKey> takeAll(List<String> keys, StoreEffects store) {
-        if (keys.isEmpty()) {
+        if (keys.isEmpty() && shared.isEmpty()) {
             return Map.of();
         }
-        List<String> all = Stream.concat(state.getHeldList().stream(), keys.stream())
+        Stream<String> own = Stream.concat(state.getHeldList().stream(), keys.stream())
                 .distinct()
-                .limit(MAX_TURNS)
-                .toList();
+                .limit(MAX_TURNS);
+        List<String> all = Stream.concat(own, shared.stream()).toList();
         SequencedSet<String> toAsk = new LinkedHashSet<>(all);
         state.getHeldList().forEach(toAsk::remove);
         Map<String, StoredKey> found = new HashMap<>();
@@ -173,7 +185,7 @@ final class AttemptLocks {
                 case LockAnswer.Granted(var now) -> {
                     hold(key);
                     keepReporting(() -> Activity.ALIVE, store);
-                    if (attempt.overlay().hasFoundOtherThan(key, now)) {
+                    if (!isShared(key) && attempt.overlay().hasFoundOtherThan(key, now)) {
                         throw rerun(key, all);
                     }
                     found.put(key, now);
@@ -190,7 +202,7 @@ final class AttemptLocks {
                         state.getHeldList().forEach(toAsk::addFirst);
                     } else {
                         toAsk.addAll(all);
-                        endAll(store);
+                        giveAllBack(store);
                     }
                 }
             }
@@ -205,7 +217,11 @@ final class AttemptLocks {
             state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
         }
         boolean holdsOthers = state.getHeldList().stream().anyMatch(held -> !held.equals(key));
-        return new KeyLock(state.getHolder(), rank(), holdsOthers, hasLost());
+        return new KeyLock(state.getHolder(), rank(), holdsOthers, hasLost(), isShared(key));
+    }
+
+    private boolean isShared(String key) {
+        return shared.filter(key::equals).isPresent();
     }
 
     /** An accepted call that has lost a run can no longer be refused, and may lack the time to lose another. */
@@ -354,6 +370,7 @@ final class AttemptLocks {
     private void contest(List<String> keys) {
         List<String> contested = Stream.of(keys, state.getHeldList(), state.getContestedList())
                 .flatMap(List::stream)
+                .filter(key -> !isShared(key))
                 .distinct()
                 .limit(MAX_TURNS)
                 .toList();
@@ -371,7 +388,13 @@ final class AttemptLocks {
         }
     }
 
+    /** Call it when the run is over. */
     void endAll(StoreEffects store) {
+        giveAllBack(store);
+        shared = Optional.empty();
+    }
+
+    private void giveAllBack(StoreEffects store) {
         extension = () -> {};
         state.getHeldList().forEach(key -> store.endTurn(key, state.getHolder()));
         state.clearHeld().clearHolder().clearIsInLine().clearPredictedSize();

@@ -199,8 +199,13 @@ record RunTransaction(
         return transaction.build();
     }
 
+    /** For a transaction whose deciding write was never sent. The bar only tells those who wait for its rows that it is over. */
     private void bar(Transaction transaction, Optional<ObjectName> deciding, Verdict plan) {
-        deciding.ifPresent(key -> store.commits().settle(transaction, key, plan.getMark(), whileHeard()));
+        try {
+            deciding.ifPresent(key -> store.commits().settle(transaction, key, plan.getMark(), whileHeard()));
+        } catch (StoreException.DiskFull _) {
+            // Nobody else can send that write, so it never applies.
+        }
     }
 
     private Optional<CommitOutcome> decideAtHome(Transaction transaction, CommitRound planned) throws HomeUnreachable {
@@ -220,13 +225,8 @@ record RunTransaction(
                     ? prepared.commitInLine(transaction, plan.getMark(), eachWhileHeard())
                     : prepared.commitOne(transaction, plan.getMark(), eachWhileHeard());
         } catch (StoreException.DiskFull full) {
-            var written = store.commits()
-                    .settleTransaction(transaction, deciding, prepared.names(), plan.getMark(), deadline());
-            if (written.isEmpty()) {
-                abort(transaction, Optional.empty());
-                throw full;
-            }
-            result = new CommitResult.Applied(written.get());
+            abort(transaction, Optional.empty());
+            throw full;
         } catch (StoreException silence) {
             if (planned.getIsAnsweredAtWrite()) {
                 new EarlyAnswers(steps.homes(), clock).renounce(attempt.number(), transaction.number());
@@ -287,7 +287,7 @@ record RunTransaction(
         return Optional.of(HomeSteps.conclusionOf(steps.homes().finish(transaction, planned, writes)));
     }
 
-    /** Only this coordinator could have committed the transaction, so it is over whatever home answers. A direct one must be barred. */
+    /** Only this coordinator could have committed the transaction, so it is over whatever home answers. A direct one must be barred, or have reached no log. */
     private void abort(Transaction transaction, Optional<ObjectName> contested) throws HomeUnreachable {
         var _ = steps.homes().abort(transaction, transaction.decidedAt().isPresent(), contested);
         if (needsRows()) {

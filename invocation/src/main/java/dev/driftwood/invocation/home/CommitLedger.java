@@ -47,7 +47,7 @@ import java.util.stream.Stream;
  *   <li><b>Finish follows the last apply.</b> A row of a transaction that home no longer knows is therefore one that was aborted, or a
  *       late copy of one that was applied, and may be dropped. Until Finish, each shard remembers what it has applied.
  *   <li><b>A direct transaction takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
- *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it. An append that has a place
+ *       only on the word that it is barred, or on its one coordinator's that its write has reached no log, and holds its ending meanwhile, so anybody can finish it. An append that has a place
  *       in its key's line always decides its transaction in this way, and so may the least of a few outputs. The other keys are staged first, and applied before Finish.
  *   <li><b>The outcome of a transaction of one key is fixed by its write,</b> so its client need not wait for Finish. See {@link EarlyAnswers}.
  *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a transaction may have

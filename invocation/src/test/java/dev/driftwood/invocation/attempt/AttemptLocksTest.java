@@ -68,6 +68,8 @@ class AttemptLocksTest {
         dead.add(KeyHash.of(needed));
         attempt.extendTurns();
 
-        assertThat(reports).containsExactly(Activity.COMMITTING, Activity.ALIVE);
+        assertThat(reports)
+                .as("of both its turns")
+                .containsExactly(Activity.COMMITTING, Activity.COMMITTING, Activity.ALIVE, Activity.ALIVE);
     }
 }

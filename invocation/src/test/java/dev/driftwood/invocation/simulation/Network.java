@@ -41,6 +41,7 @@ final class Network {
     private final Map<ShardId, SimulatedLog> logs = new HashMap<>();
     private Function<ShardId, Duration> commitTime = _ -> Duration.ZERO;
     private final Map<Timeline.Life, CommandTimes> commandTimes = new HashMap<>();
+    private final Map<ShardId, Long> fullUntil = new HashMap<>();
     private double lossRate;
     private long calls;
 
@@ -127,6 +128,11 @@ final class Network {
         downUntil.merge(shard, time.nanos() + duration.toNanos(), Math::max);
     }
 
+    /** For so long its leader refuses every command, and still answers queries. */
+    void fill(ShardId shard, Duration duration) {
+        fullUntil.put(shard, time.nanos() + duration.toNanos());
+    }
+
     boolean isUp(ShardId shard) {
         return downUntil.getOrDefault(shard, 0L) <= time.nanos() && hasMajority.test(shard);
     }
@@ -138,7 +144,9 @@ final class Network {
 
     <T> T change(GroupRecipient shard, Deadline patience, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
         reach(shard, patience);
-        if (loses()) {
+        if (fullUntil.getOrDefault(shardOf(shard), 0L) > time.nanos()) {
+            throw new NotApplied.NoRoom("the disks of " + shard + " are full");
+        } else if (loses()) {
             if (random.nextBoolean()) {
                 time.after(upTo(random.nextBoolean() ? LATEST_ARRIVAL : Duration.ofSeconds(1)), () -> {
                     var _ = apply.get();

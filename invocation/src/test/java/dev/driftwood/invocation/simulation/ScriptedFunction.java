@@ -38,6 +38,17 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     /** Such a function appends blindly to its first key, and does nothing else. */
     static final String LOGS = "-logs";
 
+    /** Such a function writes each of its keys once, in their order. Each one's {@link WriteKind} follows this word. */
+    static final String WRITES = "-writes-";
+
+    enum WriteKind {
+        UPDATE,
+        PUT,
+        BLIND_PUT,
+        APPEND,
+        BLIND_APPEND
+    }
+
     /** What it says that it has computed for each line of its diary. Admission believes this, so it is about one turn. */
     private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(100);
 
@@ -92,7 +103,7 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             var result = new Outcome.Returned(ByteString.copyFromUtf8(noted.text()), ByteString.EMPTY, "");
             return new Step.Finished(result, usageAfter(noted));
         }
-        Effect use = !id.contains(UPDATES) && random.nextBoolean()
+        Effect use = !id.contains(UPDATES) && !id.contains(WRITES) && random.nextBoolean()
                 ? new Effect.Read(effect.key(), found.version(), 0, (int) found.size(), found.size())
                 : put(effect.key(), new Condition.IfVersion(found.version()), random.nextBoolean(), random);
         return perform(use, random, noted);
@@ -122,12 +133,10 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             return noted.lines().isEmpty()
                     ? perform(new Effect.Append(keys.getFirst(), newContent(random), true), random, noted)
                     : finish(random, noted);
-        } else if (id.contains(UPDATES)) {
-            int updated =
+        } else if (id.contains(UPDATES) || id.contains(WRITES)) {
+            int written =
                     (int) noted.lines().stream().filter(Diary.Line::isWrite).count();
-            return updated < keys.size()
-                    ? perform(new Effect.Open(keys.get(updated)), random, noted)
-                    : finish(random, noted);
+            return written < keys.size() ? perform(writeOf(written, random), random, noted) : finish(random, noted);
         } else if (effectsLeft <= 0 && id.contains(LOCKS)) {
             String lock = noted.lines().getFirst().key();
             return perform(new Effect.Delete(lock, new Condition.Always(), false), random, noted);
@@ -146,6 +155,18 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             default -> new Effect.Open(key);
         };
         return perform(chosen, random, noted);
+    }
+
+    private Effect writeOf(int index, SplittableRandom random) {
+        String key = keys.get(index);
+        WriteKind kind = id.contains(WRITES)
+                ? WriteKind.valueOf(id.split(WRITES, -1)[1].split("-", -1)[index])
+                : WriteKind.UPDATE;
+        return switch (kind) {
+            case UPDATE -> new Effect.Open(key);
+            case PUT, BLIND_PUT -> put(key, new Condition.Always(), kind == WriteKind.BLIND_PUT, random);
+            case APPEND, BLIND_APPEND -> new Effect.Append(key, newContent(random), kind == WriteKind.BLIND_APPEND);
+        };
     }
 
     private Step perform(Effect next, SplittableRandom random, Diary noted) {

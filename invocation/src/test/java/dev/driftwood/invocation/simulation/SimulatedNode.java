@@ -341,7 +341,7 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     private boolean isAdmitted(Request request) {
-        return admission.admit(request, false);
+        return admission.admit(request, false) || world instanceof SteadyCalls;
     }
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {

@@ -82,7 +82,9 @@ record SimulatedPort(Timeline time, Network network, ShardTables tables, Simulat
                 if (tries == MAX_TRIES || deadline.hasPassed()) {
                     throw mayApply
                             ? new StoreException.OutcomeUnknown("unconfirmed", e)
-                            : new StoreException.Unavailable("unreachable", e);
+                            : e instanceof NotApplied.NoRoom
+                                    ? new StoreException.DiskFull("full")
+                                    : new StoreException.Unavailable("unreachable", e);
                 }
             }
         }

@@ -36,7 +36,7 @@ final class SimulatedTurns {
 
     LockAnswer<Located> take(ObjectName name, KeyLock turn, Supplier<Located> look) {
         try {
-            return queueOf(name).take(turn, look);
+            return locks.take(name, turn, look);
         } catch (InterruptedException e) {
             throw new AssertionError(e);
         }

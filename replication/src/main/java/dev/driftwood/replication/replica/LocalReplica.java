@@ -281,6 +281,11 @@ public final class LocalReplica implements Replica {
                                 && host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody())));
     }
 
+    @Override
+    public boolean hasRoomForCommands() {
+        return raft.leadership().hasRoom();
+    }
+
     /** Asks the peers that were short of room how they stand now. Returns whether any has changed since its last heartbeat. */
     public boolean learnsNewsOfDisks(Deadline deadline) {
         var request = StatusRequest.newBuilder().setGroup(group().value()).build();

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /**
  * Takes commands to leaders and queries to replicas.
@@ -86,11 +87,19 @@ public final class GroupRouter {
     }
 
     public Optional<NodeId> askForLeader(GroupId group, Deadline deadline) {
+        return askForLeaderOr(Optional::empty, group, deadline);
+    }
+
+    public Optional<NodeId> askForWayToLeader(GroupId group, Deadline deadline) {
+        return askForLeaderOr(search(group)::relay, group, deadline);
+    }
+
+    private Optional<NodeId> askForLeaderOr(Supplier<Optional<NodeId>> relay, GroupId group, Deadline deadline) {
         LeaderSearch search = search(group);
         search.lastKnown().ifPresent(search::doubt);
         Optional<NodeId> leader;
         do {
-            leader = search.find(deadline);
+            leader = search.find(deadline).or(relay);
         } while (leader.isEmpty() && deadline.pause(LONGEST_PAUSE));
         return leader;
     }

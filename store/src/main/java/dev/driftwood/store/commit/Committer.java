@@ -21,6 +21,7 @@ public final class Committer implements Commits {
     private final WriteEncoder encoder;
     private final StagedRowResolver rows;
     private final Lines lines;
+    private final FullShards fullShards;
 
     /** Sends a write to its key's leader, which proposes it after those before it in the key's line. */
     public interface Lines {
@@ -44,10 +45,12 @@ public final class Committer implements Commits {
         this.shards = shards;
         this.encoder = encoder;
         this.rows = new StagedRowResolver(shards, homes);
+        fullShards = new FullShards(shards);
     }
 
     @Override
     public PreparedChanges prepare(ChangeSet set, Deadline deadline) {
+        fullShards.requireRoom(set.changes(), deadline);
         var inputs = new StaleOutputGuard(set, rows, shards);
         var kept = new InheritedMetadata(set, rows, shards, deadline);
         Map<String, Long> bucketIds = set.inputs().bucketIds();
@@ -66,7 +69,7 @@ public final class Committer implements Commits {
                                     size -> encoded.write().getExpectedBuilder().setSize(size)));
             return new PreparedChanges.Pending(change.name(), change.name().hash(), encoded);
         });
-        return new PreparedChanges(changes, inputs, shards, rows, this, lines);
+        return new PreparedChanges(changes, inputs, shards, rows, this, lines, fullShards);
     }
 
     @Override

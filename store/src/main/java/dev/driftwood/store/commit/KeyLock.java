@@ -9,8 +9,9 @@ import java.time.Duration;
  * @param rank the lowest is served first. A caller that keeps its rank keeps its place, however often it asks, and at any leader
  * @param holdsOthers whether the holder has the turn of another key, so that others would wait for as long as it does
  * @param hasLost whether it has lost a turn or an attempt before, and so may need longer
+ * @param isShared whether it is for a blind append, and so keeps out only those who read the key. It tells nothing of the key's state
  */
-public record KeyLock(long holder, long rank, boolean holdsOthers, boolean hasLost) {
+public record KeyLock(long holder, long rank, boolean holdsOthers, boolean hasLost, boolean isShared) {
     public static final Duration LONGEST_LEASE = Duration.ofSeconds(3);
 
     /** A holder whose node has died holds up the queue for this long. */
@@ -27,6 +28,10 @@ public record KeyLock(long holder, long rank, boolean holdsOthers, boolean hasLo
         PROGRESSING,
         /** It gets a new lease, without limit. */
         COMMITTING
+    }
+
+    public KeyLock(long holder, long rank, boolean holdsOthers, boolean hasLost) {
+        this(holder, rank, holdsOthers, hasLost, false);
     }
 
     public static long rankOf(long sentAtMillis, long random) {

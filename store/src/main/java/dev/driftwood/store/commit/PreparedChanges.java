@@ -5,6 +5,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.RowDecoder;
 import dev.driftwood.store.shard.WriteCommands;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -44,6 +46,7 @@ public final class PreparedChanges {
     private final StagedRowWait wait;
     private final Commits commits;
     private final Committer.Lines lines;
+    private final FullShards fullShards;
 
     /** All but the one that decides the transaction. */
     private List<Pending> staged;
@@ -62,7 +65,9 @@ public final class PreparedChanges {
             ShardPort shards,
             StagedRowResolver rows,
             Commits commits,
-            Committer.Lines lines) {
+            Committer.Lines lines,
+            FullShards fullShards) {
+        this.fullShards = fullShards;
         this.lines = lines;
         this.staged = changes;
         this.deciding = changes.size() == 1 ? Optional.of(changes.getFirst()) : Optional.empty();
@@ -112,7 +117,7 @@ public final class PreparedChanges {
 
     /**
      * Applies the only change, or the deciding one, at most once for the transaction and without a row. The result is final. After an exception, {@link Commits#settle}
-     * tells what happened.
+     * tells what happened. But {@link StoreException.DiskFull} says that it never applies, so the transaction needs no bar.
      *
      * @param mark the sequence below which every transaction of the series is over, so that shards may forget them
      * @param deadlines gives one for each send, and for each wait between two
@@ -137,6 +142,44 @@ public final class PreparedChanges {
             Transaction transaction, long mark, Function<Write, Applied> send, Supplier<Deadline> deadlines) {
         Pending only = deciding.orElseThrow(
                 () -> new IllegalStateException("only one key can be committed without a row, not " + changes.size()));
+        var hasReachedItsLog = new AtomicBoolean();
+        try {
+            return sendUntilFinal(
+                    only,
+                    transaction,
+                    mark,
+                    send.andThen(answer -> {
+                        hasReachedItsLog.set(true);
+                        return answer;
+                    }),
+                    deadlines);
+        } catch (StoreException.DiskFull full) {
+            fullShards.suspect(only.hash());
+            if (!hasReachedItsLog.get()) {
+                throw full;
+            }
+            return settleBesideFullDisks(only, transaction, mark, deadlines.get())
+                    .orElseThrow(() -> full);
+        }
+    }
+
+    /** A send that was answered may have been repeated, and its other copy may yet apply. */
+    private Optional<CommitResult> settleBesideFullDisks(
+            Pending only, Transaction transaction, long mark, Deadline deadline) {
+        try {
+            return commits.settleTransaction(transaction, only.name(), names(), mark, deadline)
+                    .map(CommitResult.Applied::new);
+        } catch (StoreException.DiskFull full) {
+            throw new StoreException.OutcomeUnknown(String.valueOf(full.getMessage()), full);
+        }
+    }
+
+    private CommitResult sendUntilFinal(
+            Pending only,
+            Transaction transaction,
+            long mark,
+            Function<Write, Applied> send,
+            Supplier<Deadline> deadlines) {
         // A transaction that has rows must give way to an older one, which may be waiting for them.
         Optional<Transaction> withRows = Optional.of(transaction).filter(_ -> changes.size() > 1);
         while (true) {
@@ -200,7 +243,12 @@ public final class PreparedChanges {
                 .setChanges(encode(batch));
         receipts.ifPresent(order -> stage.setReceipt(order.toWire(transaction)));
         Command command = Command.newBuilder().setStage(stage).build();
-        return pair(batch, shards.propose(batch.getFirst().hash(), command, deadline));
+        try {
+            return pair(batch, shards.propose(batch.getFirst().hash(), command, deadline));
+        } catch (StoreException.DiskFull full) {
+            fullShards.suspect(batch.getFirst().hash());
+            throw full;
+        }
     }
 
     /** For changes that are applied as soon as they are judged. */

@@ -1,6 +1,8 @@
 package dev.driftwood.store.lock;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -11,6 +13,18 @@ final class BlindWriterLock {
     private final Set<Long> waiting = new HashSet<>();
     private final Set<Long> writing = new HashSet<>();
     private boolean isDue = true;
+
+    /** Of the writers that have asked beforehand, and may yet wait for other keys. */
+    private final Map<Long, Long> ranks = new HashMap<>();
+
+    void noteRank(long writer, long rank) {
+        ranks.put(writer, rank);
+    }
+
+    /** If so, none of those who share the gap waits for a caller of this rank. */
+    boolean areAllYoungerThan(long rank) {
+        return ranks.values().stream().allMatch(theirs -> rank < theirs);
+    }
 
     void add(long writer) {
         if (!admits(writer)) {
@@ -42,6 +56,7 @@ final class BlindWriterLock {
     void remove(long writer) {
         waiting.remove(writer);
         writing.remove(writer);
+        ranks.remove(writer);
     }
 
     void noteTurn() {

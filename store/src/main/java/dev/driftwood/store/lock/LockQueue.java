@@ -28,12 +28,12 @@ import java.util.function.Supplier;
  * <p><b>Why the queues of two keys do not become one.</b> A caller that has another key's turn waits here only while it is next.
  * Otherwise it is sent away at once, to give that turn back.
  *
- * <p><b>Why no two wait for each other.</b> Such a caller waits only for a holder that is younger, or that is committing and so
+ * <p><b>Why no two wait for each other.</b> Such a caller waits only for holders that are younger, or one that is committing and so
  * needs no further turn. Only a row that is newer than the holder's last request shows that.
  * The oldest of all is never sent away, so every caller gets its keys in the end.
  *
  * <p><b>Why writers who take no turns are not shut out.</b> One that a turn has held up writes in the {@link BlindWriterLock} before
- * the next. It may have the turn of another key, so a holder that asks again, and is thus waiting for another key, lets it go first.
+ * the next. A holder that asks again, and is thus waiting for another key, lets it go first.
  *
  * <p><b>Why the dead hold nobody up for long.</b> A lease lasts longer on busy cores, since progress is slow there. But whoever is not
  * heard of at all for {@link KeyLock#LONGEST_LEASE} of real time has lost its turn or its place.
@@ -152,15 +152,28 @@ public final class LockQueue {
         return gap.admits(writer);
     }
 
-    synchronized boolean isHeldBy(long holder) {
-        return current.filter(grant -> grant.turn().holder() == holder).isPresent();
+    /** Returns whether the caller has a place in the gap, until it ends that or makes no progress. It waits only if it holds no other key. */
+    boolean share(KeyLock turn) throws InterruptedException {
+        boolean isIn = turn.holdsOthers() ? enterGap(turn.holder()) : awaitGap(turn.holder());
+        synchronized (this) {
+            if (isIn) {
+                gap.noteRank(turn.holder(), turn.rank());
+                silentAt.put(turn.holder(), Deadline.after(clock, turn.lease()));
+            } else {
+                end(turn.holder());
+            }
+        }
+        return isIn;
     }
 
     AppendPipeline appends() {
         return appends;
     }
 
-    public void report(long holder, KeyLock.Activity activity) {
+    public synchronized void report(long holder, KeyLock.Activity activity) {
+        if (activity == KeyLock.Activity.ALIVE && gap.admits(holder)) {
+            return;
+        }
         switch (activity) {
             case ALIVE -> hear(holder);
             case PROGRESSING -> renew(holder);
@@ -252,9 +265,11 @@ public final class LockQueue {
                 arrivalsBeforeLine = appends.isBusy() ? arrivalsBeforeLine : arrivals;
                 return Optional.of(grant(turn));
             }
-            isNext = current.stream()
-                    .allMatch(grant -> turn.rank() < grant.turn().rank()
-                            || !grant.earlierRows().containsAll(key.getStaged().getRowsList()));
+            isNext = gap.areAllYoungerThan(turn.rank())
+                    && current.stream()
+                            .allMatch(grant -> turn.rank() < grant.turn().rank()
+                                    || !grant.earlierRows()
+                                            .containsAll(key.getStaged().getRowsList()));
         }
 
         if (wait.hasPassed() || (turn.holdsOthers() && !isNext)) {

@@ -10,6 +10,7 @@ import dev.driftwood.net.transport.RpcCaller;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.Replica;
 import dev.driftwood.store.commit.AppendPosition;
 import dev.driftwood.store.commit.KeyLock;
 import dev.driftwood.store.commit.KeyState;
@@ -20,6 +21,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.AppendReply;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Located;
@@ -30,8 +32,10 @@ import dev.driftwood.store.wire.TurnReport;
 import dev.driftwood.store.wire.TurnRequest;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,8 +46,8 @@ public final class LockService {
             Rpc.of("turn.take", TrafficClass.CONTROL, TurnRequest.parser(), TurnReply.parser());
     private static final Rpc<PlaceRequest, TurnReply> JOIN =
             Rpc.of("turn.join", TrafficClass.CONTROL, PlaceRequest.parser(), TurnReply.parser());
-    private static final Rpc<Write, Applied> APPEND =
-            Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
+    private static final Rpc<Write, AppendReply> APPEND =
+            Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), AppendReply.parser());
     private static final Rpc<TurnReport, Reservation> REPORT =
             Rpc.of("turn.report", TrafficClass.CONTROL, TurnReport.parser(), Reservation.parser());
     private static final Rpc<Reservation, Reservation> END =
@@ -57,7 +61,6 @@ public final class LockService {
 
     private static final int REPORTS_REMEMBERED = 2048;
 
-    private final Transport transport;
     private final Groups groups;
     private final KeyLeaderCalls leaders;
     private final ShardClient shards;
@@ -82,7 +85,7 @@ public final class LockService {
             ShardPort port,
             StagedRowResolver rows,
             MonotonicClock clock) {
-        this.transport = transport;
+
         this.groups = groups;
         leaders = new KeyLeaderCalls(transport, groups, shards, clock);
         this.shards = shards;
@@ -95,11 +98,11 @@ public final class LockService {
     }
 
     public void serve() {
-        transport.serve(TAKE, (request, caller) -> grant(request, caller));
-        transport.serve(JOIN, (request, caller) -> place(request, caller));
-        transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
-        transport.serve(REPORT, (report, _) -> reportHere(report));
-        transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
+        leaders.serve(TAKE, TurnRequest::getName, this::grant);
+        leaders.serve(JOIN, request -> request.getTurn().getName(), this::place);
+        leaders.serve(APPEND, Write::getName, (write, caller) -> appendHere(write, caller.deadline()));
+        leaders.serve(REPORT, TurnReport::getName, (report, _) -> reportHere(report));
+        leaders.serve(END, Reservation::getName, (turn, caller) -> endHere(turn, caller.deadline()));
         groups.guardWith(locks);
     }
 
@@ -129,8 +132,18 @@ public final class LockService {
     /** The write is numbered, so it may be proposed again by itself if the leader does not answer. */
     public Applied appendInLine(Write write, Deadline deadline) {
         ObjectName name = ObjectName.ofStored(write.getName());
-        return leaders.call(name, APPEND, write, deadline.atMost(KeyLock.LONGEST_LEASE))
-                .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
+        List<CallFailed> failures = new ArrayList<>();
+        Optional<AppendReply> reply =
+                leaders.call(name, APPEND, write, deadline.atMost(KeyLock.LONGEST_LEASE), failures::add);
+        try {
+            return reply.filter(AppendReply::hasApplied)
+                    .map(AppendReply::getApplied)
+                    .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
+        } catch (StoreException.DiskFull full) {
+            throw reply.isPresent() || failures.stream().anyMatch(CallFailed::mayHaveRun)
+                    ? new StoreException.OutcomeUnknown(String.valueOf(full.getMessage()), full)
+                    : full;
+        }
     }
 
     private <Q extends MessageLite, T> LockAnswer<T> ask(
@@ -141,7 +154,15 @@ public final class LockService {
             Function<TurnReply, T> decode,
             Supplier<T> lookUp) {
         LockWaitTimeout.Leader<T> leader = ifShed -> leaders.call(
-                        name, rpc, request, Deadline.after(clock, LockQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)), ifShed)
+                        name,
+                        rpc,
+                        request,
+                        Deadline.after(clock, LockQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)),
+                        failure -> {
+                            if (failure instanceof CallFailed.Refused refusal && refusal.isBusy()) {
+                                ifShed.run();
+                            }
+                        })
                 .map(reply -> reply.hasIsNext()
                         ? new LockAnswer.Queued<>(reply.getIsNext())
                         : new LockAnswer.Granted<>(decode.apply(reply)));
@@ -155,6 +176,7 @@ public final class LockService {
                 .setRank(turn.rank())
                 .setHoldsOthers(turn.holdsOthers())
                 .setHasLost(turn.hasLost())
+                .setIsShared(turn.isShared())
                 .build();
     }
 
@@ -186,29 +208,39 @@ public final class LockService {
     }
 
     private interface Wait {
-        LockAnswer<TurnReply.Builder> at(LockQueue queue, KeyLock turn, Supplier<Located> look)
+        LockAnswer<TurnReply.Builder> at(ObjectName name, KeyLock turn, Supplier<Located> look)
                 throws InterruptedException;
     }
 
     private TurnReply grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
-                request, (queue, turn, look) -> queue.take(turn, look).map(TurnReply.newBuilder()::setKey), caller);
+                request,
+                (name, turn, look) -> locks.take(name, turn, look).map(TurnReply.newBuilder()::setKey),
+                caller);
     }
 
     private TurnReply place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request.getTurn(),
-                (queue, turn, look) -> queue.joinAppends(turn, request, look).map(TurnReply.newBuilder()::setPlace),
+                (name, turn, look) ->
+                        locks.queueOf(name).joinAppends(turn, request, look).map(TurnReply.newBuilder()::setPlace),
                 caller);
     }
 
     private TurnReply await(TurnRequest request, Wait wait, RpcCaller caller)
             throws CallFailed.Refused, InterruptedException {
         ObjectName name = ObjectName.ofStored(request.getName());
-        LockQueue queue = queueLedHere(name);
-        var turn = new KeyLock(request.getHolder(), request.getRank(), request.getHoldsOthers(), request.getHasLost());
+        if (!shards.isLedHere(shards.of(name.hash()))) {
+            throw new CallFailed.Refused("this node does not lead the key's shard");
+        }
+        var turn = new KeyLock(
+                request.getHolder(),
+                request.getRank(),
+                request.getHoldsOthers(),
+                request.getHasLost(),
+                request.getIsShared());
         try {
-            return switch (wait.at(queue, turn, () -> rows.lookAsWriter(name, caller.deadline()))) {
+            return switch (wait.at(name, turn, () -> rows.lookAsWriter(name, caller.deadline()))) {
                 case LockAnswer.Granted(var reply) -> reply.build();
                 case LockAnswer.Queued(var isNext) ->
                     TurnReply.newBuilder().setIsNext(isNext).build();
@@ -218,22 +250,21 @@ public final class LockService {
         }
     }
 
-    private LockQueue queueLedHere(ObjectName name) throws CallFailed.Refused {
-        if (!shards.isLedHere(shards.of(name.hash()))) {
-            throw new CallFailed.Refused("this node does not lead the key's shard");
-        }
-        return locks.queueOf(name);
-    }
-
-    private Applied appendHere(Write write, Deadline deadline) throws CallFailed.Refused, InterruptedException {
+    private AppendReply appendHere(Write write, Deadline deadline) throws CallFailed.Refused, InterruptedException {
         ObjectName name = ObjectName.ofStored(write.getName());
+        if (!groups.replica(shards.of(name.hash()))
+                .map(Replica::hasRoomForCommands)
+                .orElse(true)) {
+            throw new CallFailed.Refused("the disks of the key's shard are full");
+        }
         try {
-            return locks.queueOf(name)
+            Applied applied = locks.queueOf(name)
                     .appends()
                     .propose(write, writes -> proposeTogether(name, writes, deadline), deadline)
                     .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
-        } catch (StoreException failure) {
-            throw new CallFailed.Refused("the append could not be proposed: " + failure.getMessage());
+            return AppendReply.newBuilder().setApplied(applied).build();
+        } catch (StoreException _) {
+            return AppendReply.getDefaultInstance();
         }
     }
 

@@ -7,8 +7,11 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.CommandGate;
 import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.store.commit.KeyLock;
+import dev.driftwood.store.commit.LockAnswer;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.ObjectWritingMachine;
+import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The locks of the keys that this node leads, for all writers. Thread-safe.
@@ -24,6 +28,10 @@ import java.util.function.Function;
  * <p>Whoever reads a key before it writes asks for the key's lock, and only then does the key have a {@link LockQueue}. A write that
  * has read nothing asks for none. Its leader takes a shared lock for it on its way into the log, and gives that back once it is
  * applied. So it spoils no turn, and costs nothing at a key that nobody locks.
+ *
+ * <p><b>Why nobody waits here in a circle.</b> Only a writer that holds nothing waits. One that names a holder has a turn, a row or a
+ * reservation, for which the key's holder may be waiting, and so it passes. It has {@linkplain #take asked for} its
+ * shared lock beforehand, together with its other turns, where age breaks any circle.
  */
 public final class LockTable implements CommandGate {
     private static final int MAX_KEYS = 2048;
@@ -47,8 +55,20 @@ public final class LockTable implements CommandGate {
         return queues.get(name.toString());
     }
 
+    /** A {@linkplain KeyLock#isShared shared} turn leaves no trace at a key that nobody locks. */
+    public LockAnswer<Located> take(ObjectName name, KeyLock turn, Supplier<Located> look) throws InterruptedException {
+        if (!turn.isShared()) {
+            return queueOf(name).take(turn, look);
+        }
+        Optional<LockQueue> queue = find(name.toString());
+        return queue.isEmpty() || queue.get().share(turn)
+                ? new LockAnswer.Granted<>(Located.getDefaultInstance())
+                : new LockAnswer.Queued<>(false);
+    }
+
+    /** It is only looked at, or blind writes alone would keep a key in the table. */
     Optional<LockQueue> find(String name) {
-        return Optional.ofNullable(queues.getIfPresent(name));
+        return Optional.ofNullable(queues.policy().getIfPresentQuietly(name));
     }
 
     @Override
@@ -59,10 +79,8 @@ public final class LockTable implements CommandGate {
         }
         Map<String, LockQueue> needed = new TreeMap<>();
         for (Write write : writer.writesOf(command)) {
-            // It is only looked at, or plain writes alone would keep a key in the table.
-            LockQueue queue = queues.policy().getIfPresentQuietly(write.getName());
-            if (queue != null && !write.hasExpected() && !write.getCheck() && !queue.isHeldBy(write.getTurnHolder())) {
-                needed.put(write.getName(), queue);
+            if (!write.hasExpected() && !write.getCheck() && write.getTurnHolder() == 0) {
+                find(write.getName()).ifPresent(queue -> needed.put(write.getName(), queue));
             }
         }
         // A command that is sent again has the same bytes, and so keeps its place.

@@ -7,7 +7,6 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
-import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -47,18 +46,13 @@ final class RetryingProposer {
         }
     }
 
-    /** A blind append that is not staged has no turn of its own key. */
-    private static boolean endsATurn(Write write) {
-        return write.getTurnHolder() != 0 && (write.hasExpected() || !write.hasAppend());
-    }
-
     Applied send(Command command) {
         Deadline handover = deadline.get().atMost(HANDOVER_PATIENCE);
         while (true) {
             try {
                 // A full disk refuses a batch as a whole, which must never hold up the applying of a row.
-                // And a batch may wait at the leader for the very turn that a write is to end.
-                return command.hasWrite() && !endsATurn(command.getWrite())
+                // And a batch may wait at the leader for a turn, which a writer that holds anything must never do.
+                return command.hasWrite() && command.getWrite().getTurnHolder() == 0
                         ? node.batcher().propose(key, command, deadline.get())
                         : node.shards().propose(key, command, deadline.get());
             } catch (NotApplied.NoRoom full) {

@@ -61,6 +61,40 @@ class LockTableTest implements MonotonicClock {
     }
 
     @Test
+    void aWriterThatHoldsAnythingElseNeverWaits() throws InterruptedException {
+        assertThat(takes(KEY, 1)).isTrue();
+
+        assertThat(send(write(KEY).setTurnHolder(2))).isPresent();
+        assertThat(now).isZero();
+    }
+
+    @Test
+    void blindAppendsShareATurnForWhichNoneWaitsWhileItHoldsAnother() throws InterruptedException {
+        assertThat(takes(KEY, 1)).isTrue();
+        assertThat(ask(new KeyLock(2, 2, true, false, true))).isEqualTo(new LockAnswer.Queued<>(false));
+        assertThat(now).isZero();
+
+        locks.queueOf(ObjectName.parse(KEY)).end(1);
+
+        assertThat(ask(new KeyLock(3, 3, true, false, true))).isInstanceOf(LockAnswer.Granted.class);
+        assertThat(ask(new KeyLock(5, 5, true, false, true))).isInstanceOf(LockAnswer.Granted.class);
+        assertThat(ask(new KeyLock(4, 4, true, false))).isEqualTo(new LockAnswer.Queued<>(false));
+        assertThat(ask(new KeyLock(2, 2, true, false))).isEqualTo(new LockAnswer.Queued<>(true));
+    }
+
+    @Test
+    void aSharedTurnEndsUnlessItsHolderMakesProgress() throws InterruptedException {
+        LockQueue queue = locks.queueOf(ObjectName.parse(KEY));
+        var _ = ask(new KeyLock(2, 2, false, false, true));
+        sleep(KeyLock.USUAL_LEASE.dividedBy(2));
+        queue.report(2, KeyLock.Activity.ALIVE);
+        assertThat(takes(KEY, 1)).isFalse();
+
+        sleep(KeyLock.USUAL_LEASE.dividedBy(2));
+        assertThat(takes(KEY, 1)).isTrue();
+    }
+
+    @Test
     void aWriterWhoseTimeRunsOutPassesTheTurn() throws InterruptedException {
         assertThat(takes(KEY, 1)).isTrue();
         patience = Duration.ofSeconds(2);
@@ -92,6 +126,10 @@ class LockTableTest implements MonotonicClock {
         return locks.queueOf(ObjectName.parse(key))
                         .take(new KeyLock(holder, holder, false, false), Located::getDefaultInstance)
                 instanceof LockAnswer.Granted;
+    }
+
+    private LockAnswer<Located> ask(KeyLock turn) throws InterruptedException {
+        return locks.take(ObjectName.parse(KEY), turn, Located::getDefaultInstance);
     }
 
     private Optional<Pass> send(Write.Builder... writes) throws InterruptedException {
