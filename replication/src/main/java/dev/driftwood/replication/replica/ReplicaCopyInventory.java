@@ -52,6 +52,12 @@ record ReplicaCopyInventory(ReplicaHost host, LocalReplicas replicas) {
             Optional<LocalReplica> replica = replicas.opened(folder.group());
             if (replica.isPresent()) {
                 describe(replica.get()).ifPresent(inventory::addCopies);
+                // It votes for nobody who lacks what its witnesses say it has held, even if its own log has lost that.
+                LogPosition held = host.witnesses().mayHaveHeld(folder.group());
+                if (replica.get().raft().end().isBefore(held)
+                        && !held.isBefore(folder.predecessor().end())) {
+                    inventory.putFloors(folder.group().value(), idOf(held));
+                }
             }
         }
         for (ReplicaFolder folder : setAside()) {

@@ -305,7 +305,7 @@ public final class WitnessProtocol {
         return !replicas.isEmpty() && replicas.stream().allMatch(replica -> alone.equals(replica.getVotersList()));
     }
 
-    private LogPosition mayHaveHeld(int group) {
+    LogPosition mayHaveHeld(int group) {
         return heldBeforeStart(group).orLater(heldBeforeReopening.getOrDefault(group, LogPosition.NONE));
     }
 

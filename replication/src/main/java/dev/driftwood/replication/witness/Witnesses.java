@@ -190,6 +190,11 @@ public final class Witnesses implements AutoCloseable {
         return protocol.maySupport(group, candidate);
     }
 
+    /** The last entry that the group's replica may have acknowledged before it was opened. */
+    public LogPosition mayHaveHeld(GroupId group) {
+        return protocol.mayHaveHeld(group.value());
+    }
+
     public void holdToPromises(GroupId group) {
         protocol.holdToPromises(group);
     }
