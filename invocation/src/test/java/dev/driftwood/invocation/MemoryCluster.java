@@ -48,11 +48,10 @@ import java.util.function.IntConsumer;
 /** The real homes and the real store, on tables in memory and on one thread. Every command is applied at once. */
 public final class MemoryCluster implements GroupCalls, ShardPort {
     public final VirtualClock clock = new VirtualClock(0);
-    public final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, this::shardOf);
+    public final HomeClient homes;
 
     private final SimulatedShards shards;
-    private final HomeTransactionDecider transactions =
-            new HomeTransactionDecider(homes, LookUps.breakerOfOneHealthyShard());
+    private final HomeTransactionDecider transactions;
     private IntConsumer beforeEachEntry = _ -> {};
     private int entries;
 
@@ -61,7 +60,13 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
     }
 
     public MemoryCluster(SimulatedShards shards) {
+        this(shards, RecordRetention.DEFAULT);
+    }
+
+    public MemoryCluster(SimulatedShards shards, RecordRetention retention) {
         this.shards = shards;
+        homes = new HomeClient(this, retention, this::shardOf);
+        transactions = new HomeTransactionDecider(homes, LookUps.breakerOfOneHealthyShard());
     }
 
     public Commits commits() {

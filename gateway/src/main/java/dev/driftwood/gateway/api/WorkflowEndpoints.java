@@ -122,8 +122,9 @@ public record WorkflowEndpoints(
             throw ifAbsent;
         }
         var first = found.get().getWorkflow().getRequest();
-        if (!RequestDigests.ofRequest(first.getCode().getFunction(), first.getArguments())
-                .equals(RequestDigests.ofRequest(request.function(), request.arguments()))) {
+        if (!found.get().getWorkflow().getIsFromReceipts()
+                && !RequestDigests.ofRequest(first.getCode().getFunction(), first.getArguments())
+                        .equals(RequestDigests.ofRequest(request.function(), request.arguments()))) {
             throw ErrorCode.IDEMPOTENCY_CONFLICT.because(
                     "This id already names a workflow with another function or other arguments.");
         }

@@ -138,8 +138,23 @@ record RunTransaction(
                                 .map(RunTransaction::planned)
                                 .toList())
                         .setChange(change)
+                        .setReceiptLifeMillis(maySplitFromHome() ? receiptLife().toMillis() : 0)
                         .build())
                 .filter(end -> end.getSerializedSize() <= MAX_STEP_BYTES);
+    }
+
+    private boolean maySplitFromHome() {
+        return changes.changes().stream()
+                .anyMatch(change -> !(change.edit() instanceof KeyEdit.None)
+                        && !change.name().hash().equals(home()));
+    }
+
+    /** An event may be delivered again long after its invocation's record has gone, and its workflow's steps with it. */
+    private Duration receiptLife() {
+        boolean isForAnEvent =
+                attempt.request().hasOrigin() || attempt.request().getStep().hasOrigin();
+        Duration least = isForAnEvent ? RecordRetention.LEAST_FOR_DELIVERIES : Duration.ZERO;
+        return Collections.max(List.of(least, steps.homes().retention().length()));
     }
 
     private Optional<CommitOutcome> tryOneEntry(Command.End end) throws HomeUnreachable {
@@ -251,9 +266,7 @@ record RunTransaction(
 
     /** Home's own keys are staged with the plan, if there are keys to stage. */
     private Verdict plan(CommitRound transaction) throws HomeUnreachable {
-        Duration least = attempt.request().hasOrigin() ? RecordRetention.LEAST_FOR_DELIVERIES : Duration.ZERO;
-        Duration receiptLife =
-                Collections.max(List.of(least, steps.homes().retention().length()));
+        Duration receiptLife = receiptLife();
         Command.Plan.Builder command = Command.Plan.newBuilder()
                 .setNonce(nonces.getAsLong())
                 .setRound(transaction)

@@ -96,7 +96,7 @@ public final class CommitLedger {
         } else if (end.getKeysCount() == 0) {
             return conclude(entry, end.getEnding(), List.of());
         }
-        HomeShardChanges.Answer answer = HomeShardChanges.commit(end.getChange(), table, context);
+        HomeShardChanges.Answer answer = commitAtHome(entry, end);
         Verdict.Builder verdict = Verdict.newBuilder().setStoreAnswer(answer.encoded());
         if (!answer.isDone()) {
             answer.contested()
@@ -108,6 +108,20 @@ public final class CommitLedger {
                         .flatMap(written -> reported(key, written.version(), written.size())))
                 .toList();
         return verdict.mergeFrom(conclude(entry, end.getEnding(), writes)).build();
+    }
+
+    private HomeShardChanges.Answer commitAtHome(Entry entry, Command.End end) {
+        if (end.getReceiptLifeMillis() == 0) {
+            return HomeShardChanges.commit(end.getChange(), table, context);
+        }
+        int writes = (int) HomeShardChanges.writesOf(end.getChange()).stream()
+                .filter(write -> !write.getCheck())
+                .count();
+        Entry last =
+                entry.toBuilder().setRounds(entry.getRounds() + 1).clearRound().build();
+        var receipts =
+                new ReceiptRequest(RevivalLedger.labelOf(last, writes), Duration.ofMillis(end.getReceiptLifeMillis()));
+        return HomeShardChanges.commit(end.getChange(), lastTransactionOf(last), receipts, table, context);
     }
 
     Verdict plan(Entry entry, Command.Plan plan) {
@@ -136,7 +150,8 @@ public final class CommitLedger {
                 .setMark(mark);
         Optional<ReceiptRequest> receipts = Optional.of(Duration.ofMillis(plan.getReceiptLifeMillis()))
                 .filter(Duration::isPositive)
-                .map(life -> new ReceiptRequest(RevivalLedger.labelOf(planned), life));
+                .map(life -> new ReceiptRequest(
+                        RevivalLedger.labelOf(planned, planned.getRound().getKeysCount()), life));
         receipts.ifPresent(order -> verdict.setReceiptLabel(order.label()));
         if (!plan.getChange().isEmpty() && planned.getRound().getPhase() != Phase.COMMITTED) {
             verdict.setStoreAnswer(

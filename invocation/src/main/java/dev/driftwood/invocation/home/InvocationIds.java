@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.map.KeyHash;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /**
  * Where an invocation's id has its home. That depends on the id alone.
@@ -37,6 +38,13 @@ public final class InvocationIds {
     /** The id of a workflow's step, which has the workflow's home. */
     public static String ofStep(String workflow, String step) {
         return routed(workflow + ".step." + step, homeOf(workflow));
+    }
+
+    /** The workflow whose first step has this id, if it is such an id. */
+    public static Optional<String> workflowStartedBy(String id) {
+        int length = id.length() - ofStep("", START).length();
+        return Optional.of(id.substring(0, Math.max(0, length)))
+                .filter(workflow -> ofStep(workflow, START).equals(id));
     }
 
     private static String routed(String unique, KeyHash home) {

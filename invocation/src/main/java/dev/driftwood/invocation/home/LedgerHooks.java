@@ -26,6 +26,9 @@ public interface LedgerHooks {
     /** A revival has lost some of its writes. */
     void amend(Entry before, Entry amended);
 
+    /** A revived home has found a receipt of work that it knew nothing of. The request has only what a receipt says. */
+    default void noteLostWork(Request work) {}
+
     void expired(Entry entry);
 
     /** A revived home cannot learn all that the calls of this subscription have written. */

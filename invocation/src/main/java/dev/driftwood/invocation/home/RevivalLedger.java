@@ -30,8 +30,8 @@ import java.util.stream.Stream;
  * <h2>Why no id writes twice</h2>
  *
  * <ol>
- *   <li>A write that shared a command with its ending is lost or kept with that ending. Every other write has left a receipt in its
- *       key's shard, which is lost or kept with the write, and lasts as long as a record.
+ *   <li>A commit in one entry whose keys all have their home's hash is lost or kept with its ending, since no split can part them. Every
+ *       other write has left a receipt in its key's shard, which is kept with the write, and lasts as long as a record.
  *   <li>The survey stops all transactions from before the revival, and then finds all of their receipts from the home's mark on.
  *   <li>An invocation that has a receipt gets an ended entry, which resends are shown. Of any other no write is left, so it may run.
  *   <li>Receipts that have expired, and those that an earlier release did not make, are known to be missing. An unfinished invocation
@@ -82,7 +82,7 @@ public final class RevivalLedger {
     }
 
     /** For the receipts of the entry's transaction. It is kept for each write, so it has only what a record cannot do without. */
-    static ByteString labelOf(Entry planned) {
+    static ByteString labelOf(Entry planned, int writes) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
                 .setId(nameOfWork(whole))
@@ -98,7 +98,7 @@ public final class RevivalLedger {
                 .setRounds(planned.getRounds())
                 .setRequest(request)
                 .setRequestDigest(planned.getRequestDigest())
-                .setWritesMade(planned.getRound().getKeysCount())
+                .setWritesMade(writes)
                 .build()
                 .toByteString();
     }
@@ -140,6 +140,7 @@ public final class RevivalLedger {
                     entries.numbered(label.getSequence()).filter(entry -> entry.getSeries() == label.getSeries());
             if (own.isEmpty()) {
                 restoreLost(label, restore.getWritesList());
+                feature.noteLostWork(label.getRequest());
             } else if (!own.get().hasEnding()) {
                 Entry.Builder noted = own.get().toBuilder()
                         .setWritesMade(label.getWritesMade())

@@ -33,7 +33,7 @@ import dev.driftwood.store.wire.Event;
  *   <li><b>The command that ends the step says what follows.</b> It makes the children, or gives the parent the report. A step that has
  *       failed has written nothing, so the next one starts from the same continuation and repeats nothing.
  *   <li><b>A revived home</b> may have forgotten steps that wrote, so it accepts no step of an earlier workflow. Their receipts bear the
- *       name of the workflow's start, or of its event, so one that it has forgotten altogether is not started again.
+ *       name of the workflow's start, or of its event, so one that it has forgotten altogether is not started again, and is shown as failed.
  *   <li><b>A step that has lost writes fails the whole workflow,</b> even after its end, since later steps rely on them.
  * </ol>
  *
@@ -142,10 +142,28 @@ final class WorkflowLedger extends WorkflowRules {
 
     /** For a step that had ended as a success. */
     void noteLostWrites(Request step) {
-        if (!isInstance(Steps.of(step)) || workflow.getHasLostWrites() || workflow.getIsExpired()) {
+        if (isInstance(Steps.of(step))) {
+            failForLostWrites(step.getTimeMillis());
+        }
+    }
+
+    /** For a step that has written, and that its home has lost. A success stands, since no step follows one. */
+    void noteLostStep(Request fromReceipt) {
+        if (!workflow.hasRequest()) {
+            workflow.setHasLostWrites(true).setIsFromReceipts(true).setStartedAt(rows.clock());
+            WorkflowMember.Builder root =
+                    start(fromReceipt.toBuilder().setArguments("null").build());
+            members.conclude(root.setIsFinal(true), failure(WRITES_LOST), fromReceipt.getTimeMillis());
+        } else if (member(0).getPhase() != Phase.ENDED || member(0).getEnding().hasFault()) {
+            failForLostWrites(fromReceipt.getTimeMillis());
+        }
+    }
+
+    private void failForLostWrites(long now) {
+        if (workflow.getHasLostWrites() || workflow.getIsExpired()) {
             return;
         }
-        noteFault(WRITES_LOST, step.getTimeMillis());
+        noteFault(WRITES_LOST, now);
         WorkflowMember root = member(0);
         if (root.getPhase() == Phase.ENDED) {
             WorkflowMember.Builder amended = root.toBuilder().setIsFinal(true);

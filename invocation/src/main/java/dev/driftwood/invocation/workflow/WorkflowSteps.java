@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.workflow;
 
 import dev.driftwood.invocation.delivery.TriggerDeliveries;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
@@ -55,6 +56,14 @@ public final class WorkflowSteps extends TriggerDeliveries {
             super.amend(before, amended);
         } else if (amended.getEnding().hasFault() && !before.getEnding().hasFault()) {
             new WorkflowLedger(shard, context, request.getStep().getWorkflow()).noteLostWrites(request);
+        }
+    }
+
+    @Override
+    public void noteLostWork(Request work) {
+        if (!shard.isCommandFromV51OrEarlier()) {
+            InvocationIds.workflowStartedBy(work.getId())
+                    .ifPresent(workflow -> new WorkflowLedger(shard, context, workflow).noteLostStep(work));
         }
     }
 

@@ -20,11 +20,15 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.wire.WorkflowCommand;
+import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.invocation.workflow.Steps;
+import dev.driftwood.invocation.workflow.WorkflowMachine;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.RecoveryEpoch;
@@ -174,12 +178,9 @@ class RevivedShardsTest {
         WorkflowStep start = Steps.startOf(id);
         Request first =
                 Request.newBuilder().setId(Steps.idOf(start)).setStep(start).build();
-        Entry accepted = cluster.homes
-                .accept(first, FirstStep.getDefaultInstance(), stamp.build())
-                .getEntry();
-        Command.Builder checkpoint = Command.newBuilder();
-        checkpoint.getEndBuilder().getEndingBuilder().getWaitBuilder();
-        var _ = cluster.homes.propose(InvocationNumber.of(accepted), checkpoint);
+        Ending.Builder checkpoint = Ending.newBuilder();
+        checkpoint.getWaitBuilder();
+        endStep(first.toBuilder(), checkpoint);
         request.setStep(start.toBuilder().setTurn(1));
         id = Steps.idOf(request.getStep());
         send(Way.ONE_KEY, "first");
@@ -191,6 +192,102 @@ class RevivedShardsTest {
         Verdict resent = cluster.homes.accept(
                 first.toBuilder().setSeed(-1).build(), FirstStep.getDefaultInstance(), stamp.build());
         assertThat(resent.getEntry().getEnding().getFault().getCode()).isEqualTo("writes_lost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitInOneEntryIsNotMadeAgainOnceASplitHasPartedItFromItsHome(boolean wasAccepted) throws Exception {
+        Shard parent = shards.all().getFirst();
+        long homesHalf = InvocationIds.homeOf(id).value() >> 61;
+        String key = IntStream.range(0, 1000)
+                .mapToObj(i -> nameIn(0, "box/" + i + "-"))
+                .filter(name -> KeyHash.of(name).value() >> 61 != homesHalf)
+                .findFirst()
+                .orElseThrow();
+        if (wasAccepted) {
+            cluster.homes.accept(request.setId(id).build(), FirstStep.getDefaultInstance(), stamp.build());
+        }
+        Shard behind = parent.frozen();
+        send(List.of(key), Optional.empty());
+        shards.split(parent);
+
+        shards.reviveHalf(InvocationIds.homeOf(id), behind);
+        survey();
+        send(List.of(key), Optional.empty());
+
+        assertThat(cluster.read(key).getSize()).isEqualTo(1);
+        assertThat(entry().getEnding().getFault().getCode()).isEqualTo("writes_lost");
+        assertThat(keysIn(entry())).containsExactly(key);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkflowWhoseStepHasWrittenAndIsLostSaysSo(boolean hadFailed) throws Exception {
+        String workflow = id;
+        WorkflowStep start = Steps.startOf(workflow);
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        if (hadFailed) {
+            Ending.Builder failure = Ending.newBuilder();
+            failure.getFaultBuilder().setCode("gave_up").setOfFunction(true);
+            endStep(Request.newBuilder().setId(Steps.idOf(start)).setStep(start), failure);
+            revival = shards.leaveAReplicaBehind(0);
+            var retry = WorkflowCommand.newBuilder()
+                    .setTarget(start.toBuilder().setTurn(1))
+                    .setRetry(true);
+            shards.all().getFirst().apply(new WorkflowMachine(), retry.build(), WorkflowReport.parser());
+        }
+        request.setStep(start.toBuilder().setTurn(hadFailed ? 1 : 0));
+        id = Steps.idOf(request.getStep());
+        send(Way.ONE_KEY, "first");
+        assertThat(written("first")).hasSize(1);
+
+        revival.run();
+        survey();
+
+        WorkflowReport report = shards.all()
+                .getFirst()
+                .query(new WorkflowMachine(), ByteString.copyFromUtf8(workflow), WorkflowReport.parser());
+        assertThat(report.getRoot().getEnding().getFault().getCode()).isEqualTo("writes_lost");
+        assertThat(report.getRoot().getIsFinal()).isTrue();
+    }
+
+    @Test
+    void theReceiptsOfAnEventsLaterStepsLastADayThoughRecordsDoNot() throws Exception {
+        cluster = new MemoryCluster(shards, new RecordRetention(Duration.ofMinutes(1)));
+        putTheSource();
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        String source = nameIn(0, "box/source");
+        Origin origin = Origin.newBuilder()
+                .setSubscription(1)
+                .setSerial(1)
+                .setObject(source)
+                .setVersion(1)
+                .build();
+        WorkflowStep start = Steps.startOf(InvocationIds.routed("lost", source));
+        Ending.Builder checkpoint = Ending.newBuilder();
+        checkpoint.getWaitBuilder();
+        endStep(Request.newBuilder().setId(Steps.idOf(start)).setStep(start).setOrigin(origin), checkpoint);
+        request.setStep(start.toBuilder().setTurn(1).setOrigin(origin));
+        id = Steps.idOf(request.getStep());
+        send(Way.DECIDED_AT_HOME, "first");
+        assertThat(written("first")).hasSize(3);
+        letHoursPassAtEveryKey(2);
+
+        revival.run();
+        survey();
+        request.clearStep();
+        deliver("again", 1, 1, "second");
+
+        assertThat(written("second")).isEmpty();
+    }
+
+    private void endStep(Request.Builder step, Ending.Builder ending) throws HomeUnreachable {
+        Entry accepted = cluster.homes
+                .accept(step.build(), FirstStep.getDefaultInstance(), stamp.build())
+                .getEntry();
+        Command.Builder end = Command.newBuilder();
+        end.getEndBuilder().setEnding(ending);
+        var _ = cluster.homes.propose(InvocationNumber.of(accepted), end);
     }
 
     @Test

@@ -52,7 +52,7 @@ public final class SimulatedShards {
         }
 
         /** A replica that has stopped here, and goes on believing that it leads. */
-        Shard frozen() {
+        public Shard frozen() {
             return new Shard(id, tables.copy(), range);
         }
 
@@ -178,15 +178,29 @@ public final class SimulatedShards {
         };
     }
 
+    /** Revives the shard that has this hash from a copy of the shard that it was split from. */
+    public void reviveHalf(KeyHash hash, Shard parent) {
+        Shard half = of(hash);
+        var revived = new Shard(half.id, parent.tables.copy(), half.range);
+        epoch = epoch.next(0);
+        revived.index = epoch.firstIndex();
+        narrow(revived);
+        shards.set(shards.indexOf(half), revived);
+    }
+
     public void split(Shard parent) {
         var child = new Shard(new ShardId(shards.size() + 1), parent.tables.copy(), parent.range.upperHalf());
         parent.range = parent.range.lowerHalf();
         shards.add(child);
         for (Shard half : List.of(parent, child)) {
             half.index++;
-            List.of(OBJECTS, OUTBOX, HOMES)
-                    .forEach(machine -> machine.narrow(new MachineTable(half.tables, machine.id()), half.context()));
+            narrow(half);
         }
+    }
+
+    private static void narrow(Shard half) {
+        List.of(OBJECTS, OUTBOX, HOMES)
+                .forEach(machine -> machine.narrow(new MachineTable(half.tables, machine.id()), half.context()));
     }
 
     static <T> T parse(Parser<T> parser, ByteString bytes) {

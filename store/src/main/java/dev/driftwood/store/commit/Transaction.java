@@ -56,7 +56,7 @@ public record Transaction(
         return wire.build();
     }
 
-    WriteId writeId() {
+    public WriteId writeId() {
         return new WriteId(series, sequence, number);
     }
 

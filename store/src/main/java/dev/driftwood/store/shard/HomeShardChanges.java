@@ -39,7 +39,28 @@ public final class HomeShardChanges {
     /** Applies all of the changes or none. They are not remembered, so the caller must not apply them twice. */
     public static Answer commit(ByteString forOneEntry, Table callers, ApplyContext context) {
         Changes changes = RowDecoder.parse(forOneEntry, Changes.parser());
-        return answer(changes, run(callers, context, commits -> commits.commit(changes)));
+        return answer(changes, run(callers, context, commits -> commits.commit(changes, (_, _) -> {})));
+    }
+
+    /** The same, and leaves a receipt for each version, as that transaction would have. */
+    public static Answer commit(
+            ByteString forOneEntry, Transaction as, ReceiptRequest receipts, Table callers, ApplyContext context) {
+        Changes changes = RowDecoder.parse(forOneEntry, Changes.parser());
+        Applied.Builder answers = ShardUpdate.run(
+                callers.of(ObjectMachine.ID),
+                context,
+                shard -> new StagedCommits(shard).commit(changes, (write, result) -> {
+                    if (!write.getCheck()) {
+                        var _ = Receipts.leave(
+                                shard,
+                                as.writeId(),
+                                write.toBuilder()
+                                        .setReceipt(receipts.toWire(as))
+                                        .build(),
+                                result);
+                    }
+                }));
+        return answer(changes, answers.build());
     }
 
     public static List<Write> writesOf(ByteString forOneEntry) {

@@ -12,6 +12,7 @@ import dev.driftwood.store.wire.Write;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -40,8 +41,8 @@ final class StagedCommits {
         this.rows = shard.rows();
     }
 
-    /** Applies all of the writes at once, or none. They have no id, so the caller must not do it twice. */
-    Applied.Builder commit(Changes changes) {
+    /** Applies all of the writes at once, or none. They are not remembered, so the caller must not do it twice. */
+    Applied.Builder commit(Changes changes, BiConsumer<Write, WriteResult> onEachResult) {
         List<KeyChange> keys = changes.getWritesList().stream()
                 .map(write -> new KeyChange(shard, write))
                 .toList();
@@ -51,14 +52,19 @@ final class StagedCommits {
         boolean isTaken = objections.stream().allMatch(Optional::isEmpty);
         Applied.Builder answers = Applied.newBuilder();
         for (int i = 0; i < keys.size(); i++) {
-            answers.addEach(isTaken ? commit(keys.get(i)) : objections.get(i).orElseGet(Applied::newBuilder));
+            answers.addEach(
+                    isTaken
+                            ? commit(keys.get(i), onEachResult)
+                            : objections.get(i).orElseGet(Applied::newBuilder));
         }
         return answers;
     }
 
-    private Applied.Builder commit(KeyChange key) {
+    private Applied.Builder commit(KeyChange key, BiConsumer<Write, WriteResult> onResult) {
         rows.endReservationPassedBy(key.write());
-        return WriteResultCodec.answer(key.perform());
+        WriteResult result = key.perform();
+        onResult.accept(key.write(), result);
+        return WriteResultCodec.answer(result);
     }
 
     /** Stages all of the writes that are this shard's own, or none. */
