@@ -24,9 +24,19 @@ final class EffectSuspender {
     private int performed;
     private long writtenBytes;
 
+    /** Even a write of no bytes makes a version. */
+    private boolean hasWritten;
+
     private boolean isTask;
 
-    EffectSuspender(Limits limits, MemoryReservation reservation, int performed, long writtenBytes, boolean isTask) {
+    EffectSuspender(
+            Limits limits,
+            MemoryReservation reservation,
+            int performed,
+            long writtenBytes,
+            boolean hasWritten,
+            boolean isTask) {
+        this.hasWritten = hasWritten;
         this.isTask = isTask;
         this.limits = limits;
         this.reservation = reservation;
@@ -42,6 +52,10 @@ final class EffectSuspender {
         return writtenBytes;
     }
 
+    boolean hasWritten() {
+        return hasWritten;
+    }
+
     boolean isTask() {
         return isTask;
     }
@@ -54,6 +68,7 @@ final class EffectSuspender {
     void beginStep() {
         performed = 0;
         writtenBytes = 0;
+        hasWritten = false;
     }
 
     void countTasks(int effects) {
@@ -134,6 +149,7 @@ final class EffectSuspender {
         reservation.giveBackOnHeap(copiedBytes);
         performed++;
         writtenBytes += bytes;
+        hasWritten = true;
         return unlessRejected(answer);
     }
 

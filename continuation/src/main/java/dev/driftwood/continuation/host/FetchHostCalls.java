@@ -37,6 +37,7 @@ final class FetchHostCalls {
         if (environment.effects.isTask()) {
             throw new Failure(Failed.REJECTED, "a task cannot fetch");
         }
+        requireAtMost(MAX_HEAD_BYTES, call.u32(1), "a request's URL and headers");
         List<String> head = environment.memory.fields(call.u32(0), call.u32(1), MAX_HEAD_BYTES);
         if (head.size() % 3 != 2) {
             throw GuestMemory.misuse("a request without a method, a URL or a whole header");

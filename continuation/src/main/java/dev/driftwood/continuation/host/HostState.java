@@ -69,7 +69,12 @@ public final class HostState {
         this.resources = resources;
         this.reservation = reservation;
         this.effects = new EffectSuspender(
-                limits, reservation, owned.getEffects(), owned.getWrittenBytes(), owned.getIsTask());
+                limits,
+                reservation,
+                owned.getEffects(),
+                owned.getWrittenBytes(),
+                owned.getHasWritten(),
+                owned.getIsTask());
         this.looks = new InputAccessLog(effects, owned);
         this.joined = new OutputBuffer(reservation, owned.getJoined());
         this.inodes = new Inodes(this, owned.getInodesList());
@@ -127,6 +132,7 @@ public final class HostState {
                 .setJoined(joined.snapshot())
                 .setEffects(effects.performed())
                 .setWrittenBytes(effects.writtenBytes())
+                .setHasWritten(effects.hasWritten())
                 .build();
     }
 

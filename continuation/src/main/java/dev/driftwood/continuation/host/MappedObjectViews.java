@@ -88,7 +88,7 @@ final class MappedObjectViews {
 
     /** Notes a new view, whose bytes were just copied to this page. */
     void map(long address, Read read) {
-        mayHaveMappedAWrite |= effects.writtenBytes() > 0;
+        mayHaveMappedAWrite |= effects.hasWritten();
         add(address, read);
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.host;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.ByteString;
@@ -9,11 +10,12 @@ import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.memory.MemoryReservation;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EffectSuspenderTest {
     private final EffectSuspender effects =
-            new EffectSuspender(Limits.DEFAULT, new MemoryReservation(RunSupervisor.UNBOUNDED), 0, 0, false);
+            new EffectSuspender(Limits.DEFAULT, new MemoryReservation(RunSupervisor.UNBOUNDED), 0, 0, false, false);
 
     @Test
     void bytesNeverReachAnotherReadOfTheSameLength() {
@@ -31,6 +33,19 @@ class EffectSuspenderTest {
         effects.deliver(append("one"), new EffectAnswer.Written(1, 3));
 
         assertThatIllegalStateException().isThrownBy(() -> effects.mutate(3, () -> append("two")));
+    }
+
+    @Test
+    @SuppressWarnings("NullAway") // So small a view is not looked at.
+    void aViewOfWhatAnEmptyAppendHasMadeIsOneOfTheRunsOwnWrite() {
+        var views = new MappedObjectViews(null, effects, null, List.of(), false);
+        effects.deliver(append(""), new EffectAnswer.Written(2, 8));
+
+        effects.mutate(0, () -> append(""));
+
+        views.map(0, new Effect.Read("b/log", 2, 0, 8, 8));
+
+        assertThat(views.mayHaveMappedAWrite()).isTrue();
     }
 
     private static Effect.Append append(String text) {

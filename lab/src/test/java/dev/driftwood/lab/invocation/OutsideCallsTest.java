@@ -132,6 +132,7 @@ class OutsideCallsTest {
             fetch(origin + '/never', {method: 'TRACE'})                           | the method of a fetch
             fetch(origin + '/never', {headers: {A: 'Bearer ' + secret('TOKEN')}}) | a secret is not text
             fetch(origin + '/never', {body: new Uint8Array(2 ** 20 + 1)})         | may have 1048576 bytes
+            fetch(origin + '/never?' + 'x'.repeat(20000))                         | may have 16384 bytes
             driftwood.fork([1], () => fetch(origin + '/never'))                   | a task cannot fetch
             fetch(origin + '/never', {afterCommit: true}); throw Error('late')    | late
             write('test/bad', '', {metadata: {a: 'one\\ntwo'}})                   | one line
