@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * <p><b>Why there is no window.</b> The object is one of the commit's keys. Its shard judges it in the entry that commits, or stages a
  * row that a delete must wait for or abort. Writes to the object do not fail the check, so a busy key causes no reruns.
  *
- * @param version the event's, or 0 if nothing is checked
+ * @param version the event's, or the one that a call for a delete has found, or 0 if nothing is checked
  */
 record SourceNotDeletedCheck(String object, long version) {
     private static final SourceNotDeletedCheck NONE = new SourceNotDeletedCheck("", 0);
@@ -22,7 +22,7 @@ record SourceNotDeletedCheck(String object, long version) {
     /** A run that found the object missing may still delete what was made from it. So may a workflow, for which the object's next event waits. */
     static SourceNotDeletedCheck of(Attempt attempt, List<KeyCommit> commits) {
         Origin origin = attempt.origin();
-        if (origin.getObject().isEmpty() || origin.getIsDelete()) {
+        if (origin.getObject().isEmpty()) {
             return NONE;
         }
         List<Content> writes =
@@ -33,7 +33,20 @@ record SourceNotDeletedCheck(String object, long version) {
                                 .lastFound(origin.getObject())
                                 .filter(EffectAnswer.Missing.class::isInstance)
                                 .isPresent());
-        return writes.isEmpty() || cleansUp ? NONE : new SourceNotDeletedCheck(origin.getObject(), origin.getVersion());
+        return writes.isEmpty() || cleansUp
+                ? NONE
+                : new SourceNotDeletedCheck(origin.getObject(), versionUsedBy(attempt));
+    }
+
+    /** A call for a delete has no version of its own, but may find that the key has been written again. */
+    private static long versionUsedBy(Attempt attempt) {
+        Origin origin = attempt.origin();
+        if (!origin.getIsDelete()) {
+            return origin.getVersion();
+        }
+        return attempt.overlay().lastFound(origin.getObject()).orElse(null) instanceof EffectAnswer.Found found
+                ? found.version()
+                : 0;
     }
 
     /** Adds the object to the keys of a commit, unless the run already writes or checks it. */
