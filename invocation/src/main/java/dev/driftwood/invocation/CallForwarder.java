@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -58,11 +60,25 @@ public final class CallForwarder {
 
     /** @param hotObjectOf finds the hot object, if any, in a call's arguments */
     CallForwarder(Local local, Peers peers, Function<String, Optional<String>> hotObjectOf, MonotonicClock clock) {
+        this(
+                local,
+                peers,
+                hotObjectOf,
+                clock,
+                bound -> ThreadLocalRandom.current().nextInt(bound));
+    }
+
+    CallForwarder(
+            Local local,
+            Peers peers,
+            Function<String, Optional<String>> hotObjectOf,
+            MonotonicClock clock,
+            IntUnaryOperator drawBelow) {
         this.local = local;
         this.peers = peers;
         this.hotObjectOf = hotObjectOf;
         this.clock = clock;
-        full = new FullGateways(clock);
+        full = new FullGateways(clock, drawBelow);
         takenAt = clock.nanos();
     }
 
@@ -92,7 +108,9 @@ public final class CallForwarder {
                 InvocationReply reply = peers.send(peer, doubt.isEmpty() ? request : request.asResend(), left);
                 if (reply instanceof InvocationReply.Accepted) {
                     full.noteTakenBy(peer, flow);
-                    takenAt = clock.nanos();
+                    if (!flow.isBackground()) {
+                        takenAt = clock.nanos();
+                    }
                     return reply;
                 } else if (!isOverloaded(reply)) {
                     return doubt.orElse(reply);
@@ -133,7 +151,7 @@ public final class CallForwarder {
         };
     }
 
-    /** Whether peers have taken calls from this node within that time. */
+    /** Whether peers have taken calls from this node within that time. Background work is passed on even by a node that keeps up. */
     public boolean hasNeededPeersWithin(Duration time) {
         return clock.nanos() - takenAt < time.toNanos();
     }

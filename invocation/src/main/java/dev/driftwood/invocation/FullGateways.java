@@ -5,10 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,9 @@ final class FullGateways {
     /** A gateway in even a mild flood refuses more often than this. */
     static final Duration OWN_REFUSAL_LIFE = Duration.ofMillis(250);
 
-    private static final Duration PEERS_REFUSAL_LIFE = Duration.ofSeconds(10);
+    /** Time enough to probe each neighbour again. */
+    private static final Duration PEERS_REFUSAL_LIFE = Duration.ofSeconds(2);
+
     private static final int MOST_REFUSALS = 10_000;
 
     /** Calls that admission treats alike. A refusal for a hot object says nothing of other calls, but the reverse holds. */
@@ -35,6 +38,7 @@ final class FullGateways {
     private record Refusal(@Nullable NodeId peer, Flow flow) {}
 
     private final MonotonicClock clock;
+    private final IntUnaryOperator drawBelow;
     private final Cache<Refusal, Long> lastsUntil = Caffeine.newBuilder()
             .maximumSize(MOST_REFUSALS)
             .executor(Runnable::run)
@@ -42,19 +46,22 @@ final class FullGateways {
     private final AtomicLong nextProbeAt;
     private final AtomicLong nextUnscreenedAt;
 
-    FullGateways(MonotonicClock clock) {
+    FullGateways(MonotonicClock clock, IntUnaryOperator drawBelow) {
+        this.drawBelow = drawBelow;
         this.clock = clock;
         nextProbeAt = new AtomicLong(clock.nanos());
         nextUnscreenedAt = new AtomicLong(clock.nanos());
     }
 
-    /** Any of the peers that has not refused the flow, or any at all if a probe is due. */
+    /** Any of the peers that has not refused the flow, or if a probe is due, the one that refused it longest ago. */
     Optional<NodeId> choose(List<NodeId> peers, Flow flow) {
         List<NodeId> open = peers.stream().filter(peer -> !isFull(peer, flow)).toList();
-        List<NodeId> among = open.size() < peers.size() && takeTurn(nextProbeAt) ? peers : open;
-        return among.isEmpty()
-                ? Optional.empty()
-                : Optional.of(among.get(ThreadLocalRandom.current().nextInt(among.size())));
+        if (open.size() < peers.size() && takeTurn(nextProbeAt)) {
+            return peers.stream()
+                    .filter(peer -> !open.contains(peer))
+                    .min(Comparator.comparingLong(peer -> nanosFull(peer, flow)));
+        }
+        return open.isEmpty() ? Optional.empty() : Optional.of(open.get(drawBelow.applyAsInt(open.size())));
     }
 
     /** Whether {@link #choose} is likely to find a peer. When all are full, it says so of just enough calls to serve as probes. */
@@ -80,13 +87,18 @@ final class FullGateways {
     }
 
     private boolean isFull(@Nullable NodeId peer, Flow flow) {
-        return lasts(new Refusal(peer, flow.ordinary()))
-                || (flow.hotObject().isPresent() && lasts(new Refusal(peer, flow)));
+        return nanosFull(peer, flow) > 0;
     }
 
-    private boolean lasts(Refusal refusal) {
+    /** For how much longer it counts as full. */
+    private long nanosFull(@Nullable NodeId peer, Flow flow) {
+        long ordinary = nanosLeft(new Refusal(peer, flow.ordinary()));
+        return flow.hotObject().isEmpty() ? ordinary : Math.max(ordinary, nanosLeft(new Refusal(peer, flow)));
+    }
+
+    private long nanosLeft(Refusal refusal) {
         Long end = lastsUntil.getIfPresent(refusal);
-        return end != null && clock.nanos() - end < 0;
+        return end == null ? 0 : end - clock.nanos();
     }
 
     private boolean takeTurn(AtomicLong nextAt) {

@@ -5,6 +5,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
+import dev.driftwood.invocation.function.FunctionSettings;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.InvocationIds;
@@ -131,8 +132,9 @@ final class SendAdmission {
                         .setIsBackground(isBackground)
                         .build());
         return arguments -> like.isPresent()
-                && host.screensOut(
-                        like.get().toBuilder().setArguments(arguments).build());
+                && (isGettingReady.getAsBoolean()
+                        || host.screensOut(
+                                like.get().toBuilder().setArguments(arguments).build()));
     }
 
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */
@@ -182,10 +184,16 @@ final class SendAdmission {
         if (origin.isPresent()) {
             host.countBackground(described);
         }
+        admitted.filter(this::waitsElsewhere).ifPresent(host::noteWaitsElsewhere);
         return admitted.isPresent()
                 ? new Admitted(new Permit(
                         admitted.get(), arrivedAtNanos, isNewWork, request.mayBeAResend(), knownObstacle, place))
                 : OVERLOADED;
+    }
+
+    private boolean waitsElsewhere(Request request) {
+        return FunctionSettings.mayFetch(request.getCode())
+                || breaker.isOnlySlow(InvocationIds.homeOf(request.getId()));
     }
 
     private void pause(Duration time) {

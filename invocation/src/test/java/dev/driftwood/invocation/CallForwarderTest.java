@@ -95,6 +95,34 @@ class CallForwarderTest {
     }
 
     @Test
+    void twoSecondsAfterAFloodEveryPeerIsAskedAgain() {
+        nodes.forEach(node -> node.refuses = _ -> true);
+        for (int call = 0; call < 10; call++) {
+            cold.serve(ORDINARY);
+        }
+        others.forEach(node -> node.refuses = _ -> false);
+        clock.sleep(Duration.ofSeconds(2));
+
+        for (int call = 0; call < 1000; call++) {
+            cold.serve(ORDINARY);
+        }
+        assertThat(others).allMatch(peer -> peer.accepted > 0);
+    }
+
+    @Test
+    void passingBackgroundWorkOnDoesNotKeepANodeReturning() {
+        cold.refuses = _ -> true;
+        clock.sleep(Duration.ofMinutes(1));
+        var background = new InvocationRequest.Handling(true, false, "", true);
+
+        assertThat(cold.forwarder.invoke(callOn(ORDINARY, background), Duration.ZERO))
+                .isInstanceOf(Accepted.class);
+        assertThat(cold.forwarder.hasNeededPeersWithin(Duration.ofSeconds(1))).isFalse();
+        cold.serve(ORDINARY);
+        assertThat(cold.forwarder.hasNeededPeersWithin(Duration.ofSeconds(1))).isTrue();
+    }
+
+    @Test
     void aCallThatASilentPeerMayHaveAcceptedGoesToAnotherAsAResend() {
         cold.refuses = _ -> true;
         repliesToLose = 1;
@@ -117,8 +145,11 @@ class CallForwarderTest {
     }
 
     private static InvocationRequest callOn(String object) {
-        var fresh = new InvocationRequest.Handling(false, false, "", true);
-        return new InvocationRequest("id", "thumbnail", object, Grants.ALL, Optional.empty(), "", "", fresh);
+        return callOn(object, new InvocationRequest.Handling(false, false, "", true));
+    }
+
+    private static InvocationRequest callOn(String object, InvocationRequest.Handling handling) {
+        return new InvocationRequest("id", "thumbnail", object, Grants.ALL, Optional.empty(), "", "", handling);
     }
 
     private final class Node implements CallForwarder.Local, CallForwarder.Peers {

@@ -1,5 +1,9 @@
 package dev.driftwood.base.load;
 
+import static dev.driftwood.base.load.Congestion.HORIZON_OF_A_BURST;
+import static dev.driftwood.base.load.Congestion.HORIZON_OF_A_FLOOD;
+import static dev.driftwood.base.load.Congestion.secondsOf;
+
 import dev.driftwood.base.DecayingCount;
 import dev.driftwood.base.load.AdmissionFlow.Kind;
 import java.time.Duration;
@@ -16,11 +20,10 @@ import java.util.function.Supplier;
  *
  * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. If the
  * node could serve all smaller flows in full, they are <em>bystanders</em>, and keep a burst's horizon.
- * An overdue request may only be waiting for a dead shard or a slow disk. So it counts in full only while the cores are behind, as a
- * small call while nearly all calls are slow, and otherwise not at all.
  *
- * <p><b>Slowness alone refuses nothing.</b> A stall or a busy host makes calls slow at any load, and refusing some would not help the
- * rest. So a few calls of a light load are always admitted, and a node is trusted to use its cores until it has had to refuse.
+ * <p><b>Only a queue is overload.</b> A request keeps its place for a moment, and for as much longer as {@link Congestion} shows that
+ * calls queue. After that it is waiting for a shard or a service, and stands in no other flow's way. A node is trusted to use its cores
+ * unless its calls queue, and a few calls of a light load are admitted even then, since a busy host makes calls queue at any load.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
@@ -29,20 +32,8 @@ public final class AdmissionController {
     /** The same for a commit. */
     public static final Duration COMMIT_COST = Duration.ofMillis(2);
 
-    /** In seconds. A burst may take most of the second that a call has. */
-    private static final double HORIZON_OF_A_BURST = 0.7;
-
-    /** A lasting queue gains nothing by its length, and its slowest calls take twice the mean. */
-    private static final double HORIZON_OF_A_FLOOD = 0.35;
-
     /** For work that comes all at once, and must leave callers about half of the cores. */
     private static final double HORIZON_BESIDE_CALLERS = 0.15;
-
-    /** A burst becomes a flood by degrees, as the share of refusals rises to this, or as the queue at the cores lasts. */
-    private static final double REFUSED_IN_A_FLOOD = 0.25;
-
-    /** The refusals after one stall are a small share of this time's calls. If they halved the horizon, they would bring many more. */
-    private static final Duration MEMORY_OF_A_FLOOD = Duration.ofSeconds(3);
 
     /** In seconds. A longer wait for a core shrinks the bound of the flows that send most, long before the pace has followed. */
     private static final double WAIT_IN_A_FLOOD = 0.13;
@@ -72,29 +63,8 @@ public final class AdmissionController {
     private static final int FEW_REQUESTS_WHEN_STARVED = 8;
     private static final Duration LAG_WHEN_STARVED = Duration.ofMillis(100);
 
-    /** In seconds. A call that waits longer is slow. */
-    private static final double SLOW_AFTER = 0.15;
-
-    /** A dead shard or a slow disk delays some calls. Only a queue delays nearly all. */
-    private static final double SLOW_SHARE_OF_A_QUEUE = 0.75;
-
-    /** Bursts keep calls waiting for cores for no more of the time than this. */
-    private static final double SLOW_SHARE_OF_A_BURST = 0.5;
-
-    private static final double SHARE_BY_CHANCE = 0.02;
-    private static final Duration MEMORY_OF_QUEUES = Duration.ofSeconds(2);
-
-    /** Messages wait this long for a thread only on a node that is cold or crowded, where perhaps no call ends at all. */
-    private static final Duration LAG_OF_A_QUEUE = Duration.ofMillis(10);
-
     /** In seconds. What a call weighs once it no longer needs a core. */
     private static final double WORK_OF_A_WAITING_CALL = 0.02;
-
-    /** Added to the calls among which refusals are counted, so that a few by chance are no flood. */
-    private static final double CALLS_THAT_PROVE_LITTLE = 8;
-
-    /** The same for slow endings, in seconds of work. */
-    static final double WORK_THAT_PROVES_LITTLE = 0.005;
 
     /** Every gateway gains alike and loses in proportion, which evens out their shares. */
     private static final double TRUST_REGAINED_IN_A_FLOOD = 0.2;
@@ -107,8 +77,6 @@ public final class AdmissionController {
     /** Less than the calls ahead of it take, and enough for a flood to have had most of its calls refused. */
     private static final Duration SECOND_LOOK_AFTER = Duration.ofMillis(200);
 
-    private static final double REFUSED_BEYOND_ANY_BURST = 0.5;
-
     /** Every call has ended by then. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
 
@@ -117,22 +85,14 @@ public final class AdmissionController {
     private final LongSupplier nanoTime;
     private final NodePace pace;
     private final UnfinishedWork unfinished = new UnfinishedWork();
-    private final RecentShare slow;
-    private final RecentShare refused;
-    private final RecentShare refusedForAWhile;
-    private final RecentShare refusedOfLongCalls;
+    private final Congestion congestion;
     private final DecayingCount onTheirWay;
     private final DecayingCount offered;
     private final DecayingCount justAdmitted;
-    private final RecentShare queuedAtCores;
     private long reviewedAt;
     private double greatestDemand;
-    private boolean doSmallerFlowsFit;
+    private double coresOfSmallerFlows;
     private Duration lag = Duration.ZERO;
-    private boolean isLagging;
-    private boolean areCallsSlow;
-    private boolean areCoresBehind;
-    private volatile Duration waitForCore = Duration.ZERO;
 
     /** @param schedulingDelay how long messages wait for a thread, here or at the peers that this node calls */
     public AdmissionController(int cores, Supplier<Duration> schedulingDelay, LongSupplier nanoTime) {
@@ -143,12 +103,8 @@ public final class AdmissionController {
         onTheirWay = new DecayingCount(TIME_TO_ASK, reviewedAt);
         offered = new DecayingCount(Duration.ofSeconds(1), reviewedAt);
         justAdmitted = new DecayingCount(SECOND_LOOK_AFTER, reviewedAt);
-        queuedAtCores = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
-        slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, reviewedAt);
-        refused = new RecentShare(RecentShare.MEMORY, CALLS_THAT_PROVE_LITTLE, reviewedAt);
-        refusedForAWhile = new RecentShare(MEMORY_OF_A_FLOOD, CALLS_THAT_PROVE_LITTLE, reviewedAt);
-        refusedOfLongCalls = new RecentShare(NodePace.MEMORY_OF_LONG_CALLS, CALLS_THAT_PROVE_LITTLE, reviewedAt);
+        congestion = new Congestion(reviewedAt);
     }
 
     /**
@@ -162,7 +118,7 @@ public final class AdmissionController {
         noteSent(account, secondsOf(cpu), now);
         boolean fits = fits(account, secondsOf(cpu), 0, 0, now);
         if (flow.isOfCallers()) {
-            noteVerdict(!fits, secondsOf(cpu), now);
+            congestion.noteVerdict(!fits, secondsOf(cpu), pace.at(now), now);
         }
         if (fits) {
             add(account, cpu, request, FORGOTTEN_AFTER, now);
@@ -192,7 +148,7 @@ public final class AdmissionController {
 
     private synchronized boolean passesSecondLook(Object request) {
         long now = review();
-        boolean passes = refused.at(now) < REFUSED_BEYOND_ANY_BURST || fitsAFlood(request, now);
+        boolean passes = !congestion.isBeyondAnyBurst(now) || fitsAFlood(request, now);
         if (!passes) {
             release(request, false);
         }
@@ -218,7 +174,9 @@ public final class AdmissionController {
             onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
         } else {
             noteSent(account, secondsOf(cpu), now);
-            noteVerdict(flow.isOfCallers(), secondsOf(cpu), now);
+            if (flow.isOfCallers()) {
+                congestion.noteVerdict(true, secondsOf(cpu), pace.at(now), now);
+            }
         }
         return fits;
     }
@@ -248,18 +206,24 @@ public final class AdmissionController {
     public synchronized void release(Object request, boolean hasEnded) {
         long now = review();
         unfinished.remove(request).filter(_ -> hasEnded).ifPresent(ended -> {
-            boolean isSlow = ended.waitBy(now) > SLOW_AFTER;
             pace.noteEnded(ended.work, now);
-            ended.account.noteEnded(isSlow, ended.work, now);
+            if (!ended.waitsElsewhere) {
+                ended.account.noteEnded(ended.waitBy(now) > Congestion.SLOW_AFTER, ended.work, now);
+            }
             if (ended.account.flow.isOfCallers()) {
-                slow.add(isSlow, ended.work, now);
+                congestion.noteEnded(ended.waitBy(now), now);
             }
         });
     }
 
+    /** Notes that the request needs a slow shard or another service, so that its length says nothing even of its own flow. */
+    public synchronized void noteWaitsElsewhere(Object request) {
+        unfinished.find(request).ifPresent(call -> call.waitsElsewhere = true);
+    }
+
     /** Notes how long a function would now wait for one of this node's cores. */
     public void noteWaitForCore(Duration wait) {
-        waitForCore = wait;
+        congestion.noteWaitForCore(wait);
     }
 
     /** Notes that so many nodes like this one send a hot object's calls to its holders, since no other node can copy it. */
@@ -269,8 +233,7 @@ public final class AdmissionController {
 
     /** Whether calls have lately waited long for this node's cores, or been refused. */
     public synchronized boolean hasLatelyQueued() {
-        long now = review();
-        return queuedAtCores.at(now) + refused.at(now) > SHARE_BY_CHANCE;
+        return congestion.hasLatelyQueued(review());
     }
 
     public synchronized int unfinishedOf(AdmissionFlow flow) {
@@ -280,12 +243,12 @@ public final class AdmissionController {
     /** For a node that has just started, whose code is not compiled yet. It takes a few calls, and more while it does not lag. */
     public synchronized void beginSlowStart() {
         var _ = review();
-        pace.loseTrust(Double.POSITIVE_INFINITY);
+        pace.beginSlowStart();
     }
 
     /** For a node that has no load to return to. */
     public synchronized void endSlowStart() {
-        pace.regainTrust(Double.POSITIVE_INFINITY, nanoTime.getAsLong());
+        pace.endSlowStart();
     }
 
     public Duration schedulingDelay() {
@@ -314,25 +277,25 @@ public final class AdmissionController {
         }
         double demand = own.demand;
         boolean sendsMost = own.flow.isOfCallers() && FAR_MORE * demand >= greatestDemand;
-        boolean isBystander = own.flow.isOfCallers() && !sendsMost && doSmallerFlowsFit;
-        double ofNode =
-                NodePace.isLong(work) ? refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD : floodOfFrequentCalls(now);
+        boolean isBystander = own.flow.isOfCallers() && !sendsMost && doSmallerFlowsFit(work, now);
+        double ofNode = congestion.floodOf(work, now);
         // A surge on one object is known for a flood before any of it has been refused.
-        double surge = kind == Kind.HOT_OBJECT ? demand / cores : 0;
+        double surge = kind == Kind.HOT_OBJECT && congestion.isOverloaded(pace.at(now), now)
+                ? (own.coresAsked(now) - DEVIATIONS * Math.sqrt(cores * work)) / cores
+                : 0;
         double flood = Math.clamp(Math.max(surge, isBystander ? 0 : Math.max(leastFlood, ofNode)), 0, 1);
         double horizon = switch (kind) {
             case RETRY -> HORIZON_BESIDE_CALLERS;
             case BACKGROUND -> hasCallers() ? HORIZON_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
-            default -> horizonAt(flood);
+            default -> congestion.horizonAt(flood, now);
         };
         double bound = horizon * pace.at(now);
         double most = MOST_OF_THE_HORIZON * horizon;
-        double ownWork = own.work(most, mostOfOverdue(own, most, own.slow.at(now) > SLOW_SHARE_OF_A_QUEUE));
+        double ownWork = own.workInPlaces(most) + own.workInAQueueOfItsOwn(WORK_OF_A_WAITING_CALL, now);
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
-        if (kind == Kind.HOT_OBJECT
-                && ((own.isMostlyOverdue() && !isBystander) || own.exceedsItsShareOf(horizon * cores, now))) {
+        if (kind == Kind.HOT_OBJECT && own.exceedsItsShareOf(horizon * cores, now)) {
             // Its holders are full, which no pace of this node shows.
             return false;
         }
@@ -340,7 +303,7 @@ public final class AdmissionController {
         double all = counted;
         for (FlowAccount other : unfinished.flows()) {
             if (other != own && other.flow.kind() != Kind.BACKGROUND) {
-                double ofOther = other.work(most, mostOfOverdue(other, most, false));
+                double ofOther = other.workInPlaces(most);
                 all += ofOther;
                 counted += other.demand <= FAR_MORE * demand ? ofOther : 0;
             }
@@ -348,54 +311,36 @@ public final class AdmissionController {
         if (kind == Kind.BACKGROUND) {
             return all < bound || ownWork == 0;
         }
-        double mostOfAll = Math.min(HORIZON_OF_A_BURST * pace.at(now), MOST_OVER_THE_BOUND * bound);
-        if (kind == Kind.HOT_OBJECT && all > (isBystander ? horizon * Math.max(cores, pace.at(now)) : mostOfAll)) {
+        double weight = Math.min(work, most);
+        double mostOfAll = isBystander
+                ? horizon * Math.max(cores, pace.at(now))
+                : Math.min(HORIZON_OF_A_BURST * pace.at(now), MOST_OVER_THE_BOUND * bound);
+        if (kind == Kind.HOT_OBJECT && all > mostOfAll + DEVIATIONS * weight) {
             // A flood makes dozens of objects hot, and each that sends less would fill the bound once more.
             return false;
         }
-        double weight = Math.min(work, most);
         if (sendsMost) {
             double harmlessWait = work + HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - WAIT_IN_A_FLOOD);
-            bound *= Math.min(1, harmlessWait / secondsOf(waitForCore));
+            bound *= Math.min(1, harmlessWait / congestion.waitForCore());
         }
         // A small share is left for the flow that sends most, unless that is a hot object, of which there may be
         // hundreds.
-        return counted < bound + DEVIATIONS * (1 - 0.75 * flood) * Math.sqrt(bound * weight)
+        return counted < withRoomForChance(bound, weight, flood)
                 || (kind != Kind.HOT_OBJECT
                         && ownWork + weight < bound / (2 * unfinished.flows().size()));
     }
 
-    /** Every gateway sees a lasting queue at the cores. Going by refusals alone, those that had none would keep the others' share. */
-    private double floodOfFrequentCalls(long now) {
-        double lasting =
-                (queuedAtCores.at(now) - SLOW_SHARE_OF_A_BURST) / (SLOW_SHARE_OF_A_QUEUE - SLOW_SHARE_OF_A_BURST);
-        return Math.max(Math.min(refused.at(now), refusedForAWhile.at(now)) / REFUSED_IN_A_FLOOD, lasting);
+    private boolean doSmallerFlowsFit(double work, long now) {
+        double room = Math.max(pace.at(now), LEAST_CORES_FOR_BYSTANDERS * cores);
+        return coresOfSmallerFlows < withRoomForChance(room, work, 0);
     }
 
-    private void noteVerdict(boolean isRefused, double work, long now) {
-        if (NodePace.isLong(work)) {
-            refusedOfLongCalls.add(isRefused, 1, now);
-        } else {
-            refused.add(isRefused, 1, now);
-            refusedForAWhile.add(isRefused, 1, now);
-        }
+    private static double withRoomForChance(double bound, double weight, double flood) {
+        return bound + DEVIATIONS * (1 - 0.75 * flood) * Math.sqrt(bound * weight);
     }
 
     private boolean hasCallers() {
         return unfinished.flows().stream().anyMatch(account -> account.flow.isOfCallers());
-    }
-
-    /** The most that each of the flow's overdue requests counts for. */
-    private double mostOfOverdue(FlowAccount account, double most, boolean isFlowSlow) {
-        boolean runsFunctions = account.flow.kind() != Kind.STORAGE;
-        if (isLagging || (runsFunctions && areCoresBehind)) {
-            return most;
-        }
-        return isFlowSlow || (runsFunctions && areCallsSlow) ? WORK_OF_A_WAITING_CALL : 0;
-    }
-
-    private static double horizonAt(double flood) {
-        return HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - HORIZON_OF_A_FLOOD);
     }
 
     /** Finds the requests that have become overdue, and judges the pace by them. Returns the time. */
@@ -405,39 +350,31 @@ public final class AdmissionController {
             return now;
         }
         lag = schedulingDelay.get();
-        isLagging = lag.compareTo(LAG_OF_A_QUEUE) >= 0;
-        queuedAtCores.add(secondsOf(waitForCore) > SLOW_AFTER, secondsOf(REVIEW_INTERVAL), now);
-        areCallsSlow = slow.at(now) > SLOW_SHARE_OF_A_QUEUE;
-        double flood =
-                Math.min(1, Math.max(floodOfFrequentCalls(now), refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD));
-        areCoresBehind = secondsOf(waitForCore) > horizonAt(flood);
-        unfinished.age(horizonAt(flood), now);
+        congestion.review(lag, REVIEW_INTERVAL, now);
+        double flood = congestion.flood(now);
+        unfinished.age(congestion.horizonAt(flood, now), congestion, now);
         greatestDemand = unfinished.greatestDemandOfCallers();
-        doSmallerFlowsFit = unfinished.coresAskedBelow(greatestDemand / FAR_MORE)
-                < Math.max(pace.at(now), LEAST_CORES_FOR_BYSTANDERS * cores);
-        double all = 0;
-        double queued = 0;
-        for (FlowAccount account : unfinished.flows()) {
-            if (account.flow.kind() != Kind.BACKGROUND) {
-                all += account.inTime.work + account.overdue.work;
-                queued += account.work(0, mostOfOverdue(account, Double.MAX_VALUE, false));
-            }
-        }
-        double elapsed = (double) (now - reviewedAt) / 1e9;
-        if (queued > OVERDUE_SHARE_WHEN_BEHIND * all && flood > OVERDUE_SHARE_WHEN_BEHIND && !isLoadLight(now)) {
-            pace.loseTrust(flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
-        } else if (!isLagging) {
-            pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood), now);
-        }
+        coresOfSmallerFlows = unfinished.coresAskedBelow(greatestDemand / FAR_MORE, now);
+        reviewTrust(flood, (double) (now - reviewedAt) / 1e9, now);
         reviewedAt = now;
         return now;
     }
 
-    private void add(FlowAccount account, Duration cpu, Object request, Duration life, long now) {
-        unfinished.add(request, new UnfinishedWork.Request(account, secondsOf(cpu), now, now + life.toNanos()));
+    private void reviewTrust(double flood, double elapsed, long now) {
+        double behind = 1 - congestion.horizonAt(flood, now) / congestion.timeInQueues();
+        if (congestion.isOver(now)) {
+            pace.restoreTrust(elapsed, now);
+        } else if (behind > 0
+                && unfinished.overdueShare() > OVERDUE_SHARE_WHEN_BEHIND
+                && flood > OVERDUE_SHARE_WHEN_BEHIND
+                && !isLoadLight(now)) {
+            pace.loseTrust(behind * flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
+        } else if (congestion.waitForThreads() < congestion.horizonAt(flood, now)) {
+            pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood), now);
+        }
     }
 
-    private static double secondsOf(Duration time) {
-        return (double) time.toNanos() / 1e9;
+    private void add(FlowAccount account, Duration cpu, Object request, Duration life, long now) {
+        unfinished.add(request, new UnfinishedWork.Request(account, secondsOf(cpu), now, now + life.toNanos()));
     }
 }

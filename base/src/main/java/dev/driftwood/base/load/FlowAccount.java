@@ -15,6 +15,9 @@ final class FlowAccount {
     private static final double QUICK_FOR_EACH_SLOW = 10;
     private static final double SHARE_AFTER_THE_END = 0.75;
 
+    /** In seconds of work. Added to the endings among which slow ones are counted. */
+    private static final double WORK_THAT_PROVES_LITTLE = 0.005;
+
     /** Some of the flow's requests. */
     static final class Tally {
         int count;
@@ -32,9 +35,19 @@ final class FlowAccount {
 
     final AdmissionFlow flow;
     final Tally inTime = new Tally();
+
+    /** Those that are late by no more than queues explain. */
     final Tally overdue = new Tally();
+
+    /** Those that are later still. */
+    final Tally waiting = new Tally();
+
     final Tally stuck = new Tally();
-    final RecentShare slow;
+
+    /** Those that are known to wait for a slow shard or another service. */
+    final Tally elsewhere = new Tally();
+
+    private final RecentShare slow;
     private final DecayingCount sent;
     private final DecayingCount endedQuickly;
     private final DecayingCount endedSlowly;
@@ -42,15 +55,12 @@ final class FlowAccount {
     /** How many nodes like this one send it to the same three holders. */
     double gateways = 1;
 
-    /** About what it asks for, refused or not. */
-    double cores;
-
-    /** The same, as flows are compared. */
+    /** About the cores that it asks for, as flows are compared. */
     double demand;
 
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
-        slow = new RecentShare(RecentShare.MEMORY, AdmissionController.WORK_THAT_PROVES_LITTLE, now);
+        slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, now);
         endedQuickly = new DecayingCount(DEMAND_MEMORY, now);
         endedSlowly = new DecayingCount(DEMAND_MEMORY, now);
         sent = new DecayingCount(DEMAND_MEMORY, now);
@@ -61,14 +71,24 @@ final class FlowAccount {
         reviewDemand(now);
     }
 
+    /** Refused or not. */
+    double coresAsked(long now) {
+        return sent.at(now) / Congestion.secondsOf(DEMAND_MEMORY);
+    }
+
     /** A long call is asking for as long as it runs. */
     void reviewDemand(long now) {
-        cores = Math.max(sent.at(now), inTime.work + overdue.work) * 1e9 / (double) DEMAND_MEMORY.toNanos();
+        double cores = Math.max(sent.at(now), inTime.work + overdue.work) / Congestion.secondsOf(DEMAND_MEMORY);
         demand = flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? cores : cores / OBJECTS_OF_A_FUNCTION;
     }
 
-    double work(double mostOfEach, double mostOfEachOverdue) {
-        return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEachOverdue);
+    double workInPlaces(double mostOfEach) {
+        return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEach);
+    }
+
+    /** If nearly all its calls are slow, they may queue for something other than cores. That counts against this flow alone. */
+    double workInAQueueOfItsOwn(double mostOfEach, long now) {
+        return slow.at(now) > Congestion.SLOW_SHARE_OF_A_QUEUE ? waiting.workWithEachAtMost(mostOfEach) : 0;
     }
 
     void noteEnded(boolean isSlow, double work, long now) {
@@ -84,16 +104,12 @@ final class FlowAccount {
         double quickly = endedQuickly.at(now);
         double slowly = endedSlowly.at(now);
         double earned = quickly > QUICK_FOR_EACH_SLOW * slowly ? EARNED_BY_A_QUICK_CALL * quickly : 0;
-        double counted = inTime.work + overdue.work + stuck.work + SHARE_AFTER_THE_END * slowly;
+        double counted = inTime.work + overdue.work + waiting.work + stuck.work + SHARE_AFTER_THE_END * slowly;
         return gateways > HOLDERS && counted > workOfAHolder * HOLDERS / gateways + earned;
     }
 
-    boolean isMostlyOverdue() {
-        return overdue.count + stuck.count > inTime.count + 1;
-    }
-
     int unfinished() {
-        return inTime.count + overdue.count + stuck.count;
+        return inTime.count + overdue.count + waiting.count + stuck.count + elsewhere.count;
     }
 
     boolean isForgettable(long now) {

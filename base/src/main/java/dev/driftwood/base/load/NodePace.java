@@ -26,9 +26,12 @@ final class NodePace {
     private final DecayingCount endedOfLongCalls;
     private double trusted;
 
+    /** Less than its cores while it is cold. */
+    private double mostTrusted;
+
     NodePace(int cores, long now) {
         this.cores = cores;
-        trusted = cores;
+        endSlowStart();
         ended = new DecayingCount(MEMORY, now);
         endedOfLongCalls = new DecayingCount(MEMORY_OF_LONG_CALLS, now);
     }
@@ -50,6 +53,16 @@ final class NodePace {
         (isLong(work) ? endedOfLongCalls : ended).add(work, now);
     }
 
+    void beginSlowStart() {
+        trusted = 0;
+        mostTrusted = 0;
+    }
+
+    void endSlowStart() {
+        trusted = cores;
+        mostTrusted = cores;
+    }
+
     void loseTrust(double forSeconds) {
         trusted *= Math.exp(-forSeconds / SECONDS_TO_LOSE_TRUST);
     }
@@ -57,6 +70,13 @@ final class NodePace {
     /** A pace that has been seen is trusted for a while too, since a stall ends nothing and says nothing of the cores. */
     void regainTrust(double forSeconds, long now) {
         double step = cores * forSeconds / SECONDS_TO_REGAIN_TRUST;
+        mostTrusted = Math.min(cores, mostTrusted + step);
         trusted = Math.max(measured(now), Math.clamp(cores, trusted - step, trusted + step));
+    }
+
+    /** With no queue left, trust returns as quickly as it was lost. */
+    void restoreTrust(double forSeconds, long now) {
+        regainTrust(forSeconds, now);
+        trusted = Math.max(trusted, Math.min(mostTrusted, trusted + cores * forSeconds / SECONDS_TO_LOSE_TRUST));
     }
 }

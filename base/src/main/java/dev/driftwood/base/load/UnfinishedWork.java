@@ -24,6 +24,7 @@ final class UnfinishedWork {
         private final long since;
         private final long forgottenAt;
         private FlowAccount.Tally tally;
+        boolean waitsElsewhere;
 
         Request(FlowAccount account, double work, long since, long forgottenAt) {
             this.account = account;
@@ -36,6 +37,20 @@ final class UnfinishedWork {
         /** How much longer it has taken than twice its CPU time. */
         double waitBy(long now) {
             return (double) (now - since) / 1e9 - 2 * work;
+        }
+
+        /** A place that it has given up is not taken again, since a queue that forms later is not what it waits in. */
+        private void age(double horizon, double timeInQueues, long now) {
+            double wait = waitBy(now);
+            boolean hasPlace = tally == account.inTime || tally == account.overdue;
+            double grace = waitsElsewhere ? Congestion.SLOW_AFTER : Congestion.HORIZON_OF_A_FLOOD;
+            if (hasPlace && wait <= Math.min(grace + timeInQueues, UNCOUNTED_AFTER)) {
+                moveTo(wait > horizon ? account.overdue : tally);
+            } else if (waitsElsewhere) {
+                moveTo(account.elsewhere);
+            } else {
+                moveTo(wait > UNCOUNTED_AFTER ? account.stuck : account.waiting);
+            }
         }
 
         private void moveTo(FlowAccount.Tally next) {
@@ -53,15 +68,28 @@ final class UnfinishedWork {
         return callers().mapToDouble(account -> account.demand).max().orElse(0);
     }
 
-    double coresAskedBelow(double demand) {
+    double coresAskedBelow(double demand, long now) {
         return callers()
                 .filter(account -> account.demand < demand)
-                .mapToDouble(account -> account.cores)
+                .mapToDouble(account -> account.coresAsked(now))
                 .sum();
     }
 
     private Stream<FlowAccount> callers() {
         return accounts.values().stream().filter(account -> account.flow.isOfCallers());
+    }
+
+    /** The share of the work that has places which is overdue. */
+    double overdueShare() {
+        double all = 0;
+        double overdue = 0;
+        for (FlowAccount account : withWork) {
+            if (account.flow.kind() != AdmissionFlow.Kind.BACKGROUND) {
+                all += account.inTime.work + account.overdue.work;
+                overdue += account.overdue.work;
+            }
+        }
+        return all == 0 ? 0 : overdue / all;
     }
 
     int count() {
@@ -89,15 +117,17 @@ final class UnfinishedWork {
         return removed;
     }
 
-    /** Counts the requests that have waited longer than the horizon as overdue, and forgets those whose time is up. */
-    void age(double horizon, long now) {
+    /** Finds the requests that are overdue or only wait, and forgets those whose time is up. */
+    void age(double horizon, Congestion congestion, long now) {
         for (var all = requests.values().iterator(); all.hasNext(); ) {
             Request request = all.next();
             if (now - request.forgottenAt >= 0) {
                 all.remove();
                 subtract(request);
-            } else if (request.waitBy(now) > horizon) {
-                request.moveTo(request.waitBy(now) > UNCOUNTED_AFTER ? request.account.stuck : request.account.overdue);
+            } else if (request.account.flow.kind() == AdmissionFlow.Kind.STORAGE) {
+                request.age(horizon, congestion.waitForThreads(), now);
+            } else {
+                request.age(horizon, congestion.timeInQueues(), now);
             }
         }
         accounts.values().removeIf(account -> account.isForgettable(now));

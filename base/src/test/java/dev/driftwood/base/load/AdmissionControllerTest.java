@@ -37,6 +37,22 @@ class AdmissionControllerTest {
         assertThat(admitted(FLOOD, 100)).isZero();
     }
 
+    /** The small flow asks for a fifth of the cores. */
+    @Test
+    void andSoDoesASurgeOfThumbnails() {
+        Duration thumbnail = Duration.ofMillis(40);
+        lag = Duration.ofMillis(80);
+        for (int tenth = 0; tenth < 50; tenth++) {
+            for (int sent = 0; sent < 100; sent++) {
+                var _ = controller.admit(new AdmissionFlow("viral", Kind.HOT_OBJECT), thumbnail, new Object());
+            }
+            now += Duration.ofMillis(100).toNanos();
+            controller.release(tenth - 1, true);
+
+            assertThat(controller.admit(BYSTANDER, thumbnail, tenth)).isTrue();
+        }
+    }
+
     @Test
     void aNodeThatHasJustStartedTakesOnlyAFewCalls() {
         controller.beginSlowStart();
@@ -123,8 +139,9 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void aHotObjectWhoseCallsAreOverdueGetsNoMoreThoughThisNodeIsIdle() {
+    void aHotObjectThatCannotSpreadGetsNoMoreWhileItsCallsAreOverdueThoughThisNodeIsIdle() {
         var viral = new AdmissionFlow("viral", Kind.HOT_OBJECT);
+        controller.noteGateways(viral, 12);
         admitted(viral, 100);
         now += Duration.ofSeconds(1).toNanos();
 

@@ -2,6 +2,7 @@ package dev.driftwood.base.load;
 
 import static java.util.Comparator.comparingLong;
 
+import dev.driftwood.base.VirtualClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,19 +17,39 @@ import java.util.stream.IntStream;
  * shortest queue of three nodes, where short calls pass long ones, and get half of the cores beside them. As in a real node, other
  * calls likewise pass a surge at its holders.
  */
-final class QueueingModel {
+public final class QueueingModel {
     private static final int HOLDERS = 3;
     private static final double SECONDS_TO_COMMIT = 0.03;
     private static final Duration SHORT = Duration.ofMillis(20);
 
     /** @param hasFewHolders whether all its calls run on the same three nodes */
-    record Source(AdmissionFlow flow, Duration cpu, boolean hasFewHolders, DoubleUnaryOperator perSecondAt) {}
+    public record Source(
+            AdmissionFlow flow, Duration cpu, boolean hasFewHolders, DoubleUnaryOperator perSecondAt, Wait waitOfEach) {
+        public Source(AdmissionFlow flow, Duration cpu, boolean hasFewHolders, DoubleUnaryOperator perSecondAt) {
+            this(flow, cpu, hasFewHolders, perSecondAt, Wait.NONE);
+        }
+    }
 
-    /** Times are in seconds. */
-    record Call(Source source, int gateway, double sentAt, boolean isAdmitted, double queueing, double took) {
-        boolean isOnTime() {
+    /**
+     * Time that a call spends in no queue, and without a core.
+     *
+     * @param isForeseen whether its gateway knows that it needs a slow shard or another service
+     */
+    public record Wait(DoubleUnaryOperator secondsIfSentAt, boolean isForeseen) {
+        public static final Wait NONE = new Wait(_ -> 0, false);
+    }
+
+    /** Times are in seconds. What it took leaves out its {@link Wait}. */
+    public record Call(Source source, int gateway, double sentAt, boolean isAdmitted, double queueing, double took) {
+        public boolean isOnTime() {
             return isAdmitted && took < Math.max(1, 3e-9 * (double) source.cpu().toNanos());
         }
+    }
+
+    /** What becomes of a call that reaches a gateway. */
+    public interface Entrance {
+        /** Returns whether any node has {@linkplain #admit admitted} it. */
+        boolean send(Source source, int gateway);
     }
 
     /** Times are in seconds. */
@@ -37,10 +58,15 @@ final class QueueingModel {
     private record Event(long at, Runnable action) {}
 
     private final class Node {
-        final AdmissionController admission = new AdmissionController(cores, () -> Duration.ZERO, () -> now);
+        final AdmissionController admission = new AdmissionController(cores, this::lag, () -> now);
         long freeOfShortCallsAt;
         long freeAt;
         double speed = 1;
+        Duration extraLag = Duration.ZERO;
+
+        Duration lag() {
+            return extraLag.plusNanos(waitsForAThread == 0 ? 0 : backlog(false) / waitsForAThread);
+        }
 
         long backlog(boolean isShort) {
             return Math.max(0, (isShort ? freeOfShortCallsAt : freeAt) - now);
@@ -52,18 +78,22 @@ final class QueueingModel {
     private final List<Call> calls = new ArrayList<>();
     private final SplittableRandom random;
     private final int cores;
+    private final VirtualClock clock = new VirtualClock(0);
+    private Entrance entrance = this::admit;
+    private double shareOfFirstGateway;
+    private int waitsForAThread;
     private double stalledShare;
     private boolean hasSurgeOnFewHolders;
     private long now;
 
-    QueueingModel(int nodeCount, int cores, long seed) {
+    public QueueingModel(int nodeCount, int cores, long seed) {
         this.cores = cores;
         random = new SplittableRandom(seed);
         nodes = IntStream.range(0, nodeCount).mapToObj(_ -> new Node()).toList();
     }
 
     /** Calls a second of this cost that would just fill every core. */
-    double capacityFor(Duration cpu) {
+    public double capacityFor(Duration cpu) {
         return nodes.size() * cores * 1e9 / (double) cpu.toNanos();
     }
 
@@ -72,24 +102,58 @@ final class QueueingModel {
         after(nanos(atSecond), () -> nodes.subList(0, ofNodes).forEach(node -> node.speed = to));
     }
 
+    /** Each node's is drawn between the two. Returns their mean. */
+    public double drawSpeeds(double least, double most) {
+        nodes.forEach(node -> node.speed = random.nextDouble(least, most));
+        return nodes.stream().mapToDouble(node -> node.speed).average().orElseThrow();
+    }
+
+    /** Their messages wait so long for a thread, whatever the load. */
+    public void delayThreads(int ofNodes, Duration lag, double atSecond) {
+        after(nanos(atSecond), () -> nodes.subList(0, ofNodes).forEach(node -> node.extraLag = lag));
+    }
+
+    /** As with small calls, the queues show only in the wait for a thread, which is a call's divided by this. */
+    public void queueForThreads(int waitsOfACall) {
+        waitsForAThread = waitsOfACall;
+    }
+
+    public void beginSlowStart(int ofNodes, double atSecond) {
+        after(nanos(atSecond), () -> nodes.subList(0, ofNodes).forEach(node -> node.admission.beginSlowStart()));
+    }
+
+    /** It gets this share of all calls beside its own. */
+    public void favourFirstGateway(double share) {
+        shareOfFirstGateway = share;
+    }
+
+    public void enterThrough(Entrance other) {
+        entrance = other;
+    }
+
+    public VirtualClock clock() {
+        return clock;
+    }
+
     /** So many of the calls wait for ten seconds, and use no core meanwhile. */
     void stall(double share) {
         stalledShare = share;
     }
 
-    void run(int seconds, Source... sources) {
+    public void run(int seconds, Source... sources) {
         for (Source source : sources) {
             hasSurgeOnFewHolders |= source.hasFewHolders();
             sendNext(source, nanos(seconds));
         }
         while (!events.isEmpty()) {
             Event next = events.remove();
+            clock.sleep(Duration.ofNanos(next.at() - now));
             now = next.at();
             next.action().run();
         }
     }
 
-    List<Call> calls(Predicate<Call> filter, double fromSecond, double toSecond) {
+    public List<Call> calls(Predicate<Call> filter, double fromSecond, double toSecond) {
         return calls.stream()
                 .filter(call -> call.sentAt() >= fromSecond && call.sentAt() < toSecond && filter.test(call))
                 .toList();
@@ -108,22 +172,35 @@ final class QueueingModel {
     }
 
     private void send(Source source) {
-        int gateway = random.nextInt(nodes.size());
+        int gateway =
+                shareOfFirstGateway > 0 && random.nextDouble() < shareOfFirstGateway ? 0 : random.nextInt(nodes.size());
+        if (!entrance.send(source, gateway)) {
+            calls.add(new Call(source, gateway, (double) now / 1e9, false, 0, 0));
+        }
+    }
+
+    /** Runs the call, unless that gateway refuses it. */
+    public boolean admit(Source source, int gateway) {
         Node node = nodes.get(gateway);
-        node.admission.noteWaitForCore(Duration.ofNanos(node.backlog(false)));
+        node.admission.noteWaitForCore(Duration.ofNanos(waitsForAThread == 0 ? node.backlog(false) : 0));
         if (source.hasFewHolders()) {
             node.admission.noteGateways(source.flow(), nodes.size());
         }
-        double sentAt = (double) now / 1e9;
         var call = new Object();
-        if (node.admission.admit(source.flow(), source.cpu(), call)) {
-            Run run = compute(source);
-            double took = SECONDS_TO_COMMIT + run.took() + (random.nextDouble() < stalledShare ? 10 : 0);
-            calls.add(new Call(source, gateway, sentAt, true, run.queueing(), took));
-            after(nanos(took), () -> node.admission.release(call, true));
-        } else {
-            calls.add(new Call(source, gateway, sentAt, false, 0, 0));
+        if (!node.admission.admit(source.flow(), source.cpu(), call)) {
+            return false;
         }
+        if (source.waitOfEach().isForeseen()) {
+            node.admission.noteWaitsElsewhere(call);
+        }
+        double sentAt = (double) now / 1e9;
+        Run run = compute(source);
+        double took = SECONDS_TO_COMMIT + run.took() + (random.nextDouble() < stalledShare ? 10 : 0);
+        calls.add(new Call(source, gateway, sentAt, true, run.queueing(), took));
+        after(
+                nanos(took + source.waitOfEach().secondsIfSentAt().applyAsDouble(sentAt)),
+                () -> node.admission.release(call, true));
+        return true;
     }
 
     private Run compute(Source source) {

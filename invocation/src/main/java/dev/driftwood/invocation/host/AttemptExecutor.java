@@ -79,6 +79,10 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
                 .filter(_ -> admission.admit(request, isShared) && admission.confirm(request, pause));
     }
 
+    public void noteWaitsElsewhere(Request admitted) {
+        admission.noteWaitsElsewhere(admitted);
+    }
+
     public boolean screensOut(Request send) {
         boolean isShared = sharing.covers(send);
         return admission.screensOut(admission.classify(send, isShared), isShared);

@@ -123,6 +123,11 @@ public final class InvocationAdmission {
         return controller.admit(flowOf(request), costOf(request, isShared), SendId.of(request)) || refuse(shortOfShare);
     }
 
+    /** See {@link AdmissionController#noteWaitsElsewhere}. */
+    void noteWaitsElsewhere(Request admitted) {
+        controller.noteWaitsElsewhere(SendId.of(admitted));
+    }
+
     /** See {@link AdmissionController#confirm}. */
     boolean confirm(Request admitted, Consumer<Duration> pause) {
         return controller.confirm(SendId.of(admitted), pause) || refuse(shortOfShare);
