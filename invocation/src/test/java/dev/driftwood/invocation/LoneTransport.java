@@ -15,8 +15,13 @@ public final class LoneTransport {
     private LoneTransport() {}
 
     public static Transport open() throws IOException {
+        return open(_ -> Optional.empty());
+    }
+
+    /** It has heard of these peers. */
+    public static Transport open(Transport.Directory directory) throws IOException {
         var anyPort = new Address("127.0.0.1", 0);
         var settings = new Transport.Settings(anyPort, anyPort, new ClusterSecret("known to this test alone"), 1 << 20);
-        return new Transport(SELF, settings, _ -> Optional.empty(), new SimpleMeterRegistry());
+        return new Transport(SELF, settings, directory, new SimpleMeterRegistry());
     }
 }
