@@ -3,6 +3,7 @@ package dev.driftwood.invocation.placement;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.heat.ObjectHeat;
 import java.io.IOException;
@@ -12,7 +13,10 @@ import java.util.Optional;
 
 /** Tells admission which invocations are for a hot object. Thread-safe. */
 public record HotObjects(ObjectHeat heat) {
-    private static final JsonFactory JSON = new JsonFactory();
+    /** By default each thread would keep buffers as large as the arguments, and every connection has a thread. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.sharedBoundedPool())
+            .build();
 
     /** Each name costs a hash, before the call has been admitted. */
     private static final int MAX_NAMES = 64;

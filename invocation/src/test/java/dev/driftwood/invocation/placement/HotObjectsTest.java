@@ -2,7 +2,9 @@ package dev.driftwood.invocation.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.util.BufferRecyclers;
 import dev.driftwood.store.heat.ObjectHeat;
+import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,19 @@ class HotObjectsTest {
         open(CAFE, ObjectHeat.HOT_OPENS_PER_SECOND);
 
         assertThat(hot.hotObjectOf(arguments)).contains(CAFE);
+    }
+
+    /** It runs on the thread of a client's connection, of which a node has thousands. */
+    @Test
+    void readingArgumentsLeavesNoBufferWithTheThread() throws Exception {
+        Field field = BufferRecyclers.class.getDeclaredField("_recyclerRef");
+        field.setAccessible(true);
+        var buffers = (ThreadLocal<?>) field.get(null);
+        buffers.remove();
+
+        var _ = hot.firstHotIn("{\"source\": \"photos/a\"}");
+
+        assertThat(buffers.get()).isNull();
     }
 
     @Test
