@@ -105,6 +105,13 @@ void dw_host_describe(int descriptor, dw_info *info) {
   *info = (dw_info){.version = 1, .size = check(lseek(descriptor, 0, SEEK_END))};
 }
 
+int dw_host_stat(const char *key, size_t key_length, dw_info *info) {
+  int descriptor = dw_host_open(key, key_length);
+  if (descriptor == DW_HOST_MISSING) return DW_HOST_MISSING;
+  dw_host_describe(descriptor, info);
+  return check(close(descriptor));
+}
+
 size_t dw_host_read(int descriptor, int64_t offset, void *buffer, size_t length) {
   return check(pread(descriptor, buffer, length, offset));
 }
