@@ -133,5 +133,14 @@ Files first took effect [one by one](../69-files-that-behave.md), and now go int
 - [3035](../3035-a-404-stopped-a-deployment.md) A deletion that got 404 stopped a deployment
 - [3093](../3093-bigints-differed-from-nodes.md) BigInts differed from Node's
 - [3155](../3155-a-forged-folder-in-a-bucket.md) A forged continuation had a folder in a bucket
+- [5107](../5107-an-open-file-was-spliced-onto-a-rivals-object.md) A file that was open across a checkpoint was spliced onto a rival's object
+- [5108](../5108-an-open-file-read-a-strangers-bytes.md) After a checkpoint, an open file read a stranger's bytes
+- [5109](../5109-a-scratch-object-broke-the-next-step.md) A scratch object broke the next step
+- [5110](../5110-a-changed-rendition-stalled-a-workflow.md) An opened rendition that had changed stalled a workflow
 - [5201](../5201-a-fetch-without-time-left.md) A fetch that had no time left failed its whole call
 - [5202](../5202-a-malformed-status-line.md) A malformed status line had a POST sent five times
+- [5205](../5205-shared-work-of-a-replaced-version.md) A call that shared work got the result for a replaced version
+- [5206](../5206-a-shared-call-ignored-a-setting.md) A call that shared work ignored `intermediates = off`
+- [5207](../5207-a-key-outlived-its-request.md) A rerun kept its `Idempotency-Key` with another body
+- [5211](../5211-a-view-after-an-empty-append.md) A view was lost if its object had been given an empty append
+- [5212](../5212-a-long-url-was-a-trap.md) A URL of 20,000 characters ended its function as `trap`

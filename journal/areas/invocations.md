@@ -55,6 +55,7 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [3964](../3964-one-commit-what-is-met-and-what-is-not.md) What a call costs after one commit, and why the aims are missed
 - [4050](../4050-a-workflow-lives-in-one-home.md) A workflow lives in one home, and a step is an invocation
 - [4051](../4051-what-a-checkpoint-and-a-sleeper-cost.md) What a checkpoint and a sleeping workflow cost
+- [5101](../5101-the-workflow-ledger-of-v51-is-frozen.md) The workflow ledger of V51 is kept as it was
 
 ## Bugs
 
@@ -196,4 +197,23 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [3342](../3342-a-failure-dropped-its-output.md) A failure dropped what it had printed
 - [3343](../3343-drained-nodes-blocked-an-upgrade.md) Drained nodes blocked the end of an upgrade
 - [3960](../3960-a-slow-home-is-timed-first.md) A slow home is timed before it accepts a long round
+- [5004](../5004-a-split-parted-a-write-from-its-record.md) A split parted a write from its record
+- [5005](../5005-a-revival-ran-an-events-workflow-again.md) A revival ran an event's workflow again
+- [5006](../5006-a-revival-forgot-a-workflow-that-had-written.md) A revival forgot a workflow that had written
+- [5100](../5100-a-rejected-step-started-its-children.md) A step whose commit was rejected started its children
+- [5102](../5102-a-workflow-went-on-after-lost-writes.md) A workflow went on after a revival had lost a step's writes
+- [5103](../5103-a-cancel-killed-every-holder.md) A cancel killed every holder of a shard
+- [5104](../5104-wrong-clocks-destroyed-workflows.md) One wrong wall clock destroyed workflows
+- [5105](../5105-a-triggers-retry-repeated-steps.md) Retrying a trigger's failure repeated a workflow's steps
+- [5106](../5106-one-retry-resumed-a-workflow-twice.md) One retry resumed a workflow twice
+- [5112](../5112-blocked-steps-held-up-other-workflows.md) Steps that waited for a dead shard held up all other workflows
+- [5113](../5113-sleeping-workflows-stopped-their-trigger.md) A thousand sleeping workflows stopped their trigger
+- [5114](../5114-results-within-their-limit-failed.md) Children's results within their limit failed for good
+- [5115](../5115-a-deleted-upload-was-listed-as-a-failure.md) A deleted upload was listed as its workflow's failure
+- [5116](../5116-saved-states-escaped-their-keys-share.md) Saved states escaped their key's share of the disks
+- [5117](../5117-a-cancelled-step-reused-request-keys.md) A cancelled step reused the keys of a step that had timed out
 - [5200](../5200-a-bug-looked-like-a-dead-node.md) A bug in the platform looked like a dead node
+- [5203](../5203-a-send-waited-in-a-paused-node.md) A send that waited in a paused node wrote a second time
+- [5204](../5204-a-forwarded-send-looked-new.md) A send that was passed to a peer looked new, however long it had been on its way
+- [5213](../5213-a-call-for-a-delete-was-not-checked.md) A call for a delete could commit an output of a deleted photo
+- [5303](../5303-metadata-of-edited-objects-filled-the-heap.md) One call killed a node with the metadata of the objects that it edited

@@ -64,6 +64,7 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [4381](../4381-a-mesh-that-stays.md) A mesh that stays, and heartbeats that take turns
 - [4382](../4382-the-reckonings-behind-the-page-on-capacity.md) The reckonings behind the page on capacity
 - [4411](../4411-flood-churn-and-restart-on-32-cores.md) Flood, churn and restart on 32 cores
+- [5403](../5403-only-a-queue-is-overload.md) Only a queue is overload
 
 ## Bugs
 
@@ -113,3 +114,7 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [3902](../3902-parked-calls-outgrew-a-nodes-memory.md) Parked calls outgrew a node's memory
 - [3932](../3932-accepted-calls-after-a-whole-restart.md) Accepted calls timed out after a whole restart
 - [3961](../3961-gateways-share-a-hot-objects-holders.md) The gateways of a hot object share what its holders can take
+- [5305](../5305-allocators-took-a-small-node-past-its-memory.md) What allocators kept took a small node past its memory
+- [5400](../5400-a-burst-left-the-cluster-refusing.md) A burst left the cluster refusing
+- [5401](../5401-calls-that-waited-for-a-slow-shard-got-others-refused.md) Calls that waited for a slow shard got others refused
+- [5402](../5402-what-was-left-of-one-refusals-pause.md) What was left of one refusal's pause

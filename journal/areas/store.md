@@ -97,3 +97,24 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [3241](../3241-a-delete-can-be-undone-for-a-day.md) A delete can be undone for a day. A move onto itself, or a mistaken delete, was final.
 - [3255](../3255-a-valid-delete-always-deletes.md) A valid delete always deletes. A guard against moves onto themselves refused valid deletes, and still lost objects.
 - [3550](../3550-what-an-outside-test-of-the-fixes-found.md) What an outside test of the fixes found. Kept deletes can go too early, and other finds of an outside test.
+- [5208](../5208-crossed-appends-stalled.md) Two calls that appended to each other's object stalled for 22 s
+- [5209](../5209-one-broken-link-stopped-updates.md) One broken link stopped updates and triggers
+- [5210](../5210-full-disks-left-calls-pending.md) While two of a shard's disks were full, accepted calls never ended
+- [5304](../5304-a-slow-origin-got-plain-puts-refused.md) A slow origin got plain puts refused
+- [5500](../5500-a-resumed-pass-ended-the-copy.md) A resumed pass ended the copy
+- [5501](../5501-a-key-deleted-as-the-copy-ended-came-back.md) A key that was deleted as the copy ended came back
+- [5502](../5502-a-second-move-replaced-the-first.md) A second move replaced objects of the first
+- [5503](../5503-done-left-old-metadata-and-tags.md) `done` left old metadata and tags
+- [5504](../5504-a-copy-could-not-be-read.md) A copy could not be read, or not be made
+- [5505](../5505-listings-of-minio-ended-early.md) Listings and backups of MinIO ended early
+- [5506](../5506-what-was-not-copied-could-not-be-undeleted.md) What had not been copied could not be undeleted
+- [5507](../5507-rules-passed-over-the-origin.md) Lifecycle rules passed over the origin
+- [5508](../5508-thinned-folders-failed-a-listing.md) Thinned folders failed a listing
+- [5509](../5509-a-slow-object-was-downloaded-twice.md) A slow object was downloaded twice
+- [5510](../5510-one-object-at-an-origin-stopped-every-backup.md) One object at an origin stopped every backup
+- [5511](../5511-keep-counted-a-damaged-backup.md) `--keep` counted a damaged backup
+- [5512](../5512-undelete-was-silent-about-deletes-that-had-gone.md) `undelete` was silent about deletes that had gone
+- [5513](../5513-a-silent-node-stalled-a-backup.md) A silent node stalled a backup
+- [5514](../5514-a-restore-leaked-its-connections.md) A restore leaked its connections
+- [5515](../5515-a-restore-dropped-a-functions-grants.md) A restore dropped a function's grants
+- [5516](../5516-a-deleted-lost-file-was-still-counted.md) A deleted lost file was still counted

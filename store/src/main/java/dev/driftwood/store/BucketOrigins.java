@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -43,7 +44,7 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
                 present -> saved.updateAndGet(
                         _ -> Optional.of(present.map(old -> succeed(old, fresh)).orElse(fresh))),
                 deadline);
-        return saved.get().filter(_ -> exists);
+        return Objects.requireNonNull(saved.get()).filter(_ -> exists);
     }
 
     /** Copies from another store are the bucket's own once it has stopped following that. */

@@ -124,7 +124,7 @@ class AttemptExecutorTest {
 
             executor.start(granted, InvocationDeadline.GIVE_UP_AFTER);
             while (heartbeats.attemptsHere() > 0) {
-                Thread.yield();
+                Thread.onSpinWait();
             }
         }
         return Optional.ofNullable(announced.getNow(null));
