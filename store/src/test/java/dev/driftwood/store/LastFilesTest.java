@@ -155,6 +155,7 @@ class LastFilesTest extends StoreScenario {
     void theFilesOfADiskThatComesBackDuringADrainAreOfferedToo() throws IOException {
         Path file = c.files().getFirst().toPath();
         Path extra = Files.createDirectory(folder.resolve("extra"));
+        Files.createFile(extra.resolve("new-disk"));
         rig.extraDisks = List.of(extra);
         c = rig.restart(c);
         Path moved = extra.toFile().listFiles()[0].toPath().resolve(c.objects().relativize(file));

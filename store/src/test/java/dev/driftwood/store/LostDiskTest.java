@@ -77,6 +77,7 @@ class LostDiskTest extends StoreScenario {
     @Test
     void losingOneOfSeveralDisksRepairsOnlyWhatItHeld() throws IOException {
         Path extra = Files.createDirectory(folder.resolve("extra"));
+        Files.createFile(extra.resolve("new-disk"));
         rig.extraDisks = List.of(extra);
         Node holder = rig.restart(a);
         rig.setRoster(ids(holder, b));

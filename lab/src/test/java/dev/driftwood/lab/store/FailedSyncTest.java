@@ -53,6 +53,7 @@ class FailedSyncTest {
     void aFurtherDiskThatCannotSyncIsGivenUpAndTheNodeGoesOn() throws IOException {
         LabNode other = Box.on(LAB.start(ClusterSpec.of(1, 0))).cluster().node("s0");
         Path extra = Files.createDirectory(other.dataDir().resolve("extra"));
+        Files.createFile(extra.resolve("new-disk"));
         other.kill();
         other.setSetting("store.disks", extra.toString()).start().awaitReady();
         Process tracer = failSyncsOf("objects-", other);

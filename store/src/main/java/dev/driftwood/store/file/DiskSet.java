@@ -50,7 +50,12 @@ public final class DiskSet {
                 clock);
         inService = List.of(main);
         for (Path folder : folders.extra()) {
-            extra.add(new ExtraDisk(folders.rootIn(folder), areNew, reserveBytes, this::noteChange, clock));
+            extra.add(new ExtraDisk(
+                    folders.rootIn(folder),
+                    areNew && folders.isOnAFurtherDisk(folder),
+                    reserveBytes,
+                    this::noteChange,
+                    clock));
         }
         check().completeOnTimeout(null, PATIENCE_AT_START.toSeconds(), TimeUnit.SECONDS)
                 .join();

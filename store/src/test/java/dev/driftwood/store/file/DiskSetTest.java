@@ -36,6 +36,8 @@ class DiskSetTest {
     void mountDisks() throws IOException {
         second = Files.createDirectory(folder.resolve("second"));
         third = Files.createDirectory(folder.resolve("third"));
+        Files.createFile(second.resolve("new-disk"));
+        Files.createFile(third.resolve("new-disk"));
     }
 
     @Test
@@ -102,6 +104,17 @@ class DiskSetTest {
         restarted.disks().check().join();
         assertThat(restarted.disks().outOfService()).isZero();
         assertThat(consent).doesNotExist();
+    }
+
+    @Test
+    void aMountPointWithoutItsDiskTakesNoFilesOnAFirstStartEither() throws IOException {
+        Path bare = Files.createDirectory(folder.resolve("bare"));
+
+        BlobStore store = open(bare);
+
+        assertReadable(store, fill(store));
+        assertThat(store.disks().outOfService()).isEqualTo(1);
+        assertThat(bare).isEmptyDirectory();
     }
 
     @Test
