@@ -7,15 +7,19 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.lifecycle.BucketLifecycle;
 import dev.driftwood.store.lifecycle.LifecycleSource;
+import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.VersionAges;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.LifecycleRules;
+import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.SegmentRevision;
+import dev.driftwood.store.wire.Write;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Keeps each bucket's lifecycle rules as one of its {@link BucketSettings}. */
 public record BucketLifecycles(Catalog catalog, ShardClient shards, InstantSource wallClock)
@@ -71,6 +75,17 @@ public record BucketLifecycles(Catalog catalog, ShardClient shards, InstantSourc
     @Override
     public List<SegmentRevision> latestFences(Deadline deadline) {
         return catalog.latest(deadline).revisions();
+    }
+
+    @Override
+    public Function<Write.Builder, Notify> subscribers(Deadline deadline) {
+        CatalogSnapshot snapshot = catalog.leased().orElseGet(() -> catalog.latest(deadline));
+        var subscriptions = new Subscriptions();
+        return delete -> Notify.newBuilder()
+                .addAllSubscriptions(subscriptions.matching(snapshot, delete.getName(), true))
+                .addAllIfReinstated(
+                        delete.hasVersionId() ? subscriptions.matching(snapshot, delete.getName(), false) : List.of())
+                .build();
     }
 
     private static BucketLifecycle in(CatalogSnapshot snapshot, String bucket) {

@@ -67,6 +67,17 @@ class LifecycleTest extends StoreScenario {
         assertThat(keys()).containsExactly("tmp/young", "tmq");
     }
 
+    /** Its key's next write would overtake an event that is matched later. */
+    @Test
+    void anExpiryNamesItsSubscriptionsAsAClientsDeleteDoes() {
+        set(RULE);
+
+        enforce();
+
+        assertThat(keys()).isEmpty();
+        assertThat(rig.log.hasUnmatchedEvents()).isFalse();
+    }
+
     @Test
     void anExpiryCanBeUndone() {
         set(RULE);

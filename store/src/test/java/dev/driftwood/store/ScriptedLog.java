@@ -25,10 +25,12 @@ import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.shard.HomeShardChanges;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Stage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -146,6 +148,13 @@ final class ScriptedLog {
 
     synchronized <T> T view(Function<ShardView, T> reader) {
         return reader.apply(new ShardView(table, range, shardsEra));
+    }
+
+    synchronized boolean hasUnmatchedEvents() {
+        return Outbox.beside(table)
+                .events(Outbox.UNMATCHED, Stage.WAITING, 0)
+                .findAny()
+                .isPresent();
     }
 
     synchronized int queries() {

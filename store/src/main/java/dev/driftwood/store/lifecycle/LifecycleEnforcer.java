@@ -8,7 +8,6 @@ import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
@@ -32,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,10 +166,11 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 deletes.add(WriteCommands.deletionForGoodOf(name, version, batch.shardsClock()));
             }
         }
+        Function<Write.Builder, Notify> subscribers = source.subscribers(deadline());
         deletes.forEach(delete -> delete.setBucketId(rules.sighting().getId())
                 .setAdmittedBy(rules.sighting().getSeenIn())
                 .setVersioning(rules.versioning())
-                .setNotify(Notify.newBuilder().addSubscriptions(Outbox.UNMATCHED))
+                .setNotify(subscribers.apply(delete))
                 .setModifiedMillis(wall.toEpochMilli()));
         return send(batch.shard(), deletes);
     }

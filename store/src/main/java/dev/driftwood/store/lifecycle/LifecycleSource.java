@@ -1,8 +1,11 @@
 package dev.driftwood.store.lifecycle;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.SegmentRevision;
+import dev.driftwood.store.wire.Write;
 import java.util.List;
+import java.util.function.Function;
 
 /** Where the rules are kept. */
 public interface LifecycleSource {
@@ -14,4 +17,7 @@ public interface LifecycleSource {
 
     /** Fences that are as high as any which a change of rules had set before this call. */
     List<SegmentRevision> latestFences(Deadline deadline);
+
+    /** Says which subscriptions get the events of a delete, as for a client's. One that is matched later could be overtaken by its key's next write. */
+    Function<Write.Builder, Notify> subscribers(Deadline deadline);
 }

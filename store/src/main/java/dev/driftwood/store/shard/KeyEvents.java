@@ -24,12 +24,16 @@ public final class KeyEvents {
     private final boolean isAfterV40;
     private final boolean isAfterV47;
 
+    /** A write from a backup or an origin has a Notify only if it is to fire triggers. */
+    private final boolean isSilent;
+
     KeyEvents(Table table, Write write) {
         this.write = write;
         outbox = Outbox.beside(table);
         walks = outbox.walkState();
         isAfterV40 = !table.isCommandFromV40OrEarlier();
         isAfterV47 = !table.isCommandFromV47OrEarlier();
+        isSilent = write.getIsRestored() && !write.hasNotify() && !table.isCommandFromV51OrEarlier();
     }
 
     /** As {@link BackfillScans.Heads#visit}. */
@@ -77,7 +81,7 @@ public final class KeyEvents {
         Notify notify = write.getNotify();
         List<Long> subscriptions =
                 write.hasDelete() && !isDelete ? notify.getIfReinstatedList() : notify.getSubscriptionsList();
-        if (walks.getWatchingCount() > 0 && !subscriptions.contains(Outbox.UNMATCHED)) {
+        if (walks.getWatchingCount() > 0 && !isSilent && !subscriptions.contains(Outbox.UNMATCHED)) {
             Stream<Long> watching = walks.getWatchingList().stream()
                     .filter(walk -> EventFilters.passes(walk.getFilter(), write.getName(), isDelete))
                     .map(Walk::getSubscription);
