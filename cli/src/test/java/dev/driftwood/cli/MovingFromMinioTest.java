@@ -145,6 +145,29 @@ class MovingFromMinioTest {
                 .isEqualTo(keys.size());
     }
 
+    @Test
+    void aRestoredBucketThatFollowsAgainKeepsItsDeletes() {
+        List.of("deleted", "deleted-later", "written-again").forEach(key -> changeThere(key, content()));
+        follow(Map.of());
+        changeHere("deleted", ABSENT);
+        changeHere("written-again", ABSENT);
+        changeHere("written-again", content());
+        terminal.succeeds("backup", "--to", place());
+        changeThere("new", content());
+
+        try (var fresh = new Terminal()) {
+            site = LocalCluster.createDetached(fresh.dir(), ClusterSpec.of(1, 0))
+                    .start()
+                    .client();
+            fresh.succeeds("restore", "--from", place());
+            changeHere("deleted-later", ABSENT);
+            follow(Map.of());
+
+            theirs.keySet().forEach(this::check);
+            assertThat(listingOf(site)).containsExactly("new", "written-again");
+        }
+    }
+
     private void takeSteps(boolean isOriginInUse) {
         for (int step = 0; step < STEPS_IN_A_PHASE; step++) {
             String key = key(random.nextInt(KEYS));

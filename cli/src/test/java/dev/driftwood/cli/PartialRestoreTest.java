@@ -2,7 +2,9 @@ package dev.driftwood.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -17,6 +19,7 @@ import java.io.SequenceInputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +175,49 @@ class PartialRestoreTest {
         }
         assertThat(OLD.fails("restore", "--from", place.toString(), "--prefix", "plain/typo"))
                 .contains("no object under");
+    }
+
+    @Test
+    void anUndeleteUndoesTheRestoreOfAPrefix() {
+        source.put("kept/undone", "photo").orThrow();
+        backUp();
+        source.delete("kept/undone").orThrow();
+        String before = UndeleteTest.moment();
+        OLD.succeeds("restore", "--from", place.toString(), "--prefix", "kept/undone");
+
+        assertThat(OLD.succeeds("undelete", "kept/undone", "--at", before).out())
+                .contains("1 hidden");
+
+        assertThat(source.get("kept/undone").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aPrefixFiresNoTriggerThatWasMadeForExistingObjects() {
+        source.createBucket("watched").orThrow();
+        source.put("watched/restored", "photo").orThrow();
+        backUp();
+        source.delete("watched/restored").orThrow();
+        String trigger = """
+                {"prefix": "watched/", "function": "append", "existing": true, "arguments": {"key": "plain/fired/{key}", "line": "x"}}""";
+        source.send("PUT", "/v1/triggers/watch", BodyPublishers.ofString(trigger))
+                .orThrow();
+        putAndAwaitItsCall("before");
+
+        OLD.succeeds("restore", "--from", place.toString(), "--prefix", "watched/");
+
+        putAndAwaitItsCall("after");
+        source.send("DELETE", "/v1/triggers/watch").orThrow();
+        assertThat(source.get("plain/fired/restored").status()).isEqualTo(404);
+    }
+
+    private static void putAndAwaitItsCall(String key) {
+        source.put("watched/" + key, "photo").orThrow();
+        await().atMost(Duration.ofMinutes(2)).until(() -> {
+            JsonNode backlog = source.send("GET", "/v1/triggers/watch").json().path("backlog");
+            return source.get("plain/fired/" + key).ok()
+                    && backlog.path("waiting").asInt(-1) == 0
+                    && backlog.path("running").asInt(-1) == 0;
+        });
     }
 
     @Test

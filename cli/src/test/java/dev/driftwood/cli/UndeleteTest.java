@@ -10,6 +10,7 @@ import dev.driftwood.lab.cluster.LocalCluster;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -162,7 +163,7 @@ class UndeleteTest {
     }
 
     @Test
-    void keptDeletesNeitherKeepABucketNorAppearInTheNextOfItsName() {
+    void keptDeletesKeepNoBucketAndOnlyTheOwnerFindsThemInTheNextOfItsName() {
         node.createBucket("twice").orThrow();
         put("twice/a", "old");
         String before = moment();
@@ -170,8 +171,19 @@ class UndeleteTest {
         node.send("DELETE", "/twice").orThrow();
         node.createBucket("twice").orThrow();
 
-        assertThat(TERMINAL.succeeds("undelete", "twice", "--at", before).out()).startsWith("0 restored");
+        String token = TERMINAL.succeeds(
+                        "key", "create", "next", "--read", "twice", "--write", "twice", "--read-versions", "--json")
+                .json()
+                .path("token")
+                .asText();
+
+        assertThat(TERMINAL.run(Terminal.command("undelete", "twice", "--at", before), Map.of("DRIFTWOOD_TOKEN", token))
+                        .out())
+                .startsWith("0 restored");
         assertThat(node.get("twice/a").status()).isEqualTo(404);
+
+        TERMINAL.succeeds("undelete", "twice", "--at", before);
+        assertThat(node.get("twice/a").text()).isEqualTo("old");
     }
 
     @Test

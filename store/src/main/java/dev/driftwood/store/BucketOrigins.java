@@ -54,7 +54,7 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
             return old;
         }
         return fresh.toBuilder()
-                .setId((old.getIsDone() ? fresh : old).getId())
+                .setId((remembersDeletes(old) ? old : fresh).getId())
                 .setCopyMark((old.getIsDone() && !isSameSource ? fresh : old).getCopyMark())
                 .setLacksUntilMillis(old.getLacksUntilMillis())
                 .setUpgradedMillis(old.getUpgradedMillis())
@@ -86,9 +86,22 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
     private static OriginRecord.Builder ended(OriginRecord origin, long lacksUntilMillis) {
         return origin.toBuilder()
                 .setIsDone(true)
+                .clearIsPaused()
                 .setLacksUntilMillis(Math.max(origin.getLacksUntilMillis(), lacksUntilMillis))
                 .clearAccessKey()
                 .clearSealedSecretKey();
+    }
+
+    /** What a backup has of a bucket's origin, if that is still needed. */
+    public static Optional<OriginRecord> forABackup(BucketRecord bucket) {
+        return recordIn(bucket)
+                .filter(BucketOrigins::remembersDeletes)
+                .map(origin ->
+                        ended(origin, 0).setIsRemoved(true).setIsPaused(true).build());
+    }
+
+    public static boolean remembersDeletes(OriginRecord origin) {
+        return !origin.getIsDone() || origin.getIsPaused();
     }
 
     /** Gives the records of V51 what they lack. A pass that V51 began then counts for nothing. */

@@ -104,9 +104,10 @@ class DisplacedObjectsTest extends OriginScenario {
     private List<String> displaced() {
         return store
                 .origins()
-                .displaced(new Listing.Request(BUCKET, "", "", "", 10, true), deadline())
+                .overridden(new Listing.Request(BUCKET, "", "", "", 10, true), deadline())
                 .objects()
                 .stream()
+                .filter(object -> object.version() != 0)
                 .map(object -> object.name().key())
                 .toList();
     }

@@ -20,6 +20,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.wire.CopyPass;
 import dev.driftwood.store.wire.OriginRecord;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -278,6 +279,20 @@ class OriginTest extends OriginScenario {
         assertThat(page.commonPrefixes()).isEqualTo(folders.subList(0, 3));
         assertThat(asked.get()).isLessThan(folders.size() / 2);
         assertThat(list("", "/", 1000)).isEqualTo(folders);
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "An object that the origin deletes after it was copied stays",
+            with = "the copy that was left")
+    void theCopyOfTheRestRemovesWhatTheOriginHasDeleted() {
+        origin.put("cat", "meow");
+        read("cat");
+        origin.objects.remove("cat");
+
+        copyTheRest();
+
+        assertThat(read("cat")).as("the copy that was left").isEmpty();
     }
 
     /** Reads a key of the origin's, and runs the rival once the origin has found the object. */

@@ -11,11 +11,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 
 /**
  * Makes one backup. It lists everything afresh, and copies what neither the last complete backup nor an unfinished one since has.
@@ -136,7 +138,8 @@ final class BackupRun {
                                 modules,
                                 lists,
                                 unreadable,
-                                number));
+                                number,
+                                saveDeletes()));
                 mendEarlierBackups(modules.values());
             }
             return new Result(
@@ -151,6 +154,21 @@ final class BackupRun {
                             .toList(),
                     unreadable);
         }
+    }
+
+    /** Without them, a restored bucket that follows its origin again would show those keys. */
+    private List<SavedFile> saveDeletes() throws IOException {
+        var files = new ArrayList<SavedFile>();
+        for (String bucket : source.following()) {
+            Iterator<List<String>> batches = origins.overridden(bucket, "")
+                    .map(each -> bucket + "/" + each.key())
+                    .gather(Gatherers.windowFixed(LIST_VERSIONS))
+                    .iterator();
+            while (batches.hasNext()) {
+                files.add(backups.writeDeletes(name, batches.next()));
+            }
+        }
+        return files;
     }
 
     /** Their content is shared with this one, and has been seen to. */
@@ -212,7 +230,7 @@ final class BackupRun {
     /** A version that has gone since it was listed may have a successor, so its key is listed again. */
     private void save(String bucket, Progress progress) {
         if (source.following().contains(bucket)) {
-            origins.copyDisplaced(bucket, "", OriginObjects.Displaced::isVersion)
+            origins.copyDisplaced(bucket, "", OriginObjects.Overridden::isVersion)
                     .forEach(key -> unreadable.add(Backups.describe(0, bucket + "/" + key)));
         }
         nodes.versions(bucket, "", refusal -> {

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * <pre>
  * content/XXX/HASH                          the bytes of one version
  * backups/TIME/versions-NUMBER-SHA256.jsonl its versions, in the order of their names and then the newest first
+ * backups/TIME/deletes-SHA256.json          keys that were deleted while their bucket followed an origin
  * backups/TIME/module-SHA256                of a function
  * backups/TIME/manifest-SHA256.json         the catalog, and the names of the lists. It is written last
  * backups/TIME/copy-of-...                  each list and the manifest once more
@@ -73,7 +74,8 @@ record Backups(Storage storage) {
             Map<String, SavedFile> modules,
             List<SavedFile> lists,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unreadable,
-            long number) {
+            long number,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<SavedFile> deletes) {
         boolean hasTwoCopies() {
             return number > 0;
         }
@@ -152,7 +154,8 @@ record Backups(Storage storage) {
                 Map.of(),
                 lists,
                 List.of(),
-                0);
+                0,
+                List.of());
     }
 
     /** As far as the backup came. */
@@ -165,7 +168,8 @@ record Backups(Storage storage) {
     }
 
     List<DuplicatedFile> indexFilesOf(String backup, Manifest manifest) throws IOException {
-        return Stream.concat(manifestFilesOf(backup).stream(), manifest.lists().stream())
+        return Stream.of(manifestFilesOf(backup), manifest.lists(), manifest.deletes())
+                .flatMap(List::stream)
                 .map(this::duplicated)
                 .toList();
     }
@@ -201,6 +205,11 @@ record Backups(Storage storage) {
                 storage,
                 text,
                 hash -> fileIn(backup, String.format(Locale.ROOT, "%s-%08d-%s.jsonl", LIST, number, hash)));
+    }
+
+    SavedFile writeDeletes(String backup, List<String> objects) throws IOException {
+        return DuplicatedFile.write(
+                storage, Json.compact(objects), hash -> fileIn(backup, "deletes-" + hash + ".json"));
     }
 
     void complete(String backup, Manifest manifest) throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.tooling.Json;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -20,10 +21,10 @@ import java.util.stream.Stream;
 final class OriginObjects {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
-    /** A key that was written or deleted while its object, if it had one, was only at the origin. */
-    record Displaced(String key, long millis, boolean isVersion) {}
+    /** @param millis when a write displaced an object that has yet to be copied, or 0 for a key that was only deleted */
+    record Overridden(String key, long millis, boolean isVersion) {}
 
-    record Page(@JsonSetter(nulls = Nulls.AS_EMPTY) List<Displaced> objects, boolean more, String after) {}
+    record Page(@JsonSetter(nulls = Nulls.AS_EMPTY) List<Overridden> objects, boolean more, String after) {}
 
     record Copied(String failure, boolean mayPass) {}
 
@@ -54,7 +55,17 @@ final class OriginObjects {
     }
 
     /** Gives such objects their places in their keys' histories, or among the kept deletes. Returns the keys of those that failed. */
-    Set<String> copyDisplaced(String bucket, String prefix, Predicate<Displaced> isWanted) {
+    Set<String> copyDisplaced(String bucket, String prefix, Predicate<Overridden> isWanted) {
+        return overridden(bucket, prefix)
+                .filter(each -> each.millis() != 0 && isWanted.test(each))
+                .gather(nodes.concurrently(
+                        (Overridden each) -> Optional.of(each.key()).filter(key -> !copy(bucket, key))))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** The keys for which the origin does not answer even if they are absent here. */
+    Stream<Overridden> overridden(String bucket, String prefix) {
         UnaryOperator<Page> next = last -> ask(
                 "GET",
                 bucket,
@@ -64,20 +75,22 @@ final class OriginObjects {
                         Optional.of(new Page(List.of(), true, "")),
                         Optional::isPresent,
                         page -> page.filter(Page::more).map(next))
-                .flatMap(page -> page.orElseThrow().objects().stream())
-                .filter(isWanted)
-                .gather(nodes.concurrently(
-                        (Displaced each) -> Optional.of(each.key()).filter(key -> !copy(bucket, key))))
-                .flatMap(Optional::stream)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+                .flatMap(page -> page.orElseThrow().objects().stream());
+    }
+
+    /** Makes it such a key in a restored bucket. */
+    Response restoreDelete(String object) {
+        String[] parts = object.split("/", 2);
+        return send("DELETE", parts[0], "key=" + NodeClient.escape(parts[1]));
     }
 
     private <T> T ask(String method, String bucket, String query, Class<T> type) {
+        return Json.parse(send(method, bucket, query).text(), type);
+    }
+
+    private Response send(String method, String bucket, String query) {
         String target = "/v1/backup/uncopied" + NodeClient.path(bucket) + "?" + query;
-        return Json.parse(
-                Replies.require(nodes.send(
-                                node -> node.withTimeout(Nodes.PATIENCE).send(method, target)))
-                        .text(),
-                type);
+        return Replies.require(
+                nodes.send(node -> node.withTimeout(Nodes.PATIENCE).send(method, target)));
     }
 }

@@ -122,6 +122,8 @@ record Pruning(Backups backups) {
     /** But for its lists and its content. */
     private boolean hasAllElse(Backups.Manifest manifest) {
         return manifest.unreadable().isEmpty()
+                && manifest.deletes().stream()
+                        .allMatch(file -> backups.duplicated(file).read().isPresent())
                 && manifest.modules().values().stream()
                         .allMatch(module -> module.faultIn(backups.storage()).isEmpty());
     }

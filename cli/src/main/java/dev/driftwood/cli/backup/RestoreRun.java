@@ -47,6 +47,9 @@ record RestoreRun(Nodes nodes, RestoreSource source) {
 
     /** Restores the catalog, once every object is there, and the buckets' policies and rules last. Returns what is left for its user to do. */
     List<String> finish() {
+        source.deletes()
+                .gather(nodes.concurrently(new OriginObjects(nodes)::restoreDelete))
+                .forEach(_ -> {});
         List<String> leftToDo = source.manifest().catalog().stream()
                 .sorted(Comparator.comparing(Backups.CatalogEntry::isBucket))
                 .map(Backups.CatalogEntry::section)

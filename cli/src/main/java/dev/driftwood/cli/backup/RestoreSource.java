@@ -93,6 +93,17 @@ final class RestoreSource {
                 .gather(Version.byObject(SavedVersion::object));
     }
 
+    /** The objects that were deleted while their bucket followed an origin. */
+    Stream<String> deletes() {
+        return manifest.deletes().stream().flatMap(file -> {
+            Optional<String> text = backups.duplicated(file).read();
+            if (text.isEmpty()) {
+                report(file.name() + " is missing or damaged, so following an origin again brings deleted keys back");
+            }
+            return text.stream().flatMap(json -> Stream.of(Json.parse(json, String[].class)));
+        });
+    }
+
     /** Reads all of its bytes. */
     Optional<String> faultOf(SavedVersion saved) {
         long id = saved.version().versionId();

@@ -3,6 +3,7 @@ package dev.driftwood.cli.backup;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
+import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,9 +65,12 @@ final class UndeleteRun {
         this.bucket = bucket;
         this.millis = millis;
         this.isDryRun = isDryRun;
-        String versioning = Replies.require(
-                        nodes.send(node -> node.send("GET", NodeClient.path(bucket) + "?versioning")))
-                .text();
+        Response reply = nodes.send(node -> node.send("GET", NodeClient.path(bucket) + "?versioning"));
+        if (reply.status() == NOT_FOUND) {
+            throw new CommandException(
+                    "there is no bucket " + bucket + ". If it was deleted, create it again, and run this as the owner");
+        }
+        String versioning = Replies.require(reply).text();
         isVersioned = versioning.contains("<Status>Enabled<");
         hasHistories = versioning.contains("<Status>");
     }
@@ -156,7 +160,8 @@ final class UndeleteRun {
     private Change decide(String key, List<Version> newestFirst, Optional<Deleted> deleted) {
         Optional<Version> last = newestFirst.stream()
                 .filter(version -> version.modifiedMillis() <= millis)
-                .findFirst();
+                // One that came from a backup later has an older date than the marker of that time.
+                .min(Comparator.comparing(version -> version.mayHaveGivenWayAt(millis)));
         if (!isVersioned) {
             return fillIfAbsent(key, newestFirst, deleted);
         } else if (deleted.isPresent()

@@ -312,8 +312,8 @@ class BackupRunTest implements MonotonicClock {
     void anotherClustersBackupThatShowsUpLateIsNotRemoved() throws IOException {
         String foreign = "20200101T000000-000Z";
         String own = begin().run().backup();
-        var manifest =
-                new Backups.Manifest(Backups.FORMAT, 2, "", "", 0, 0, List.of(), Map.of(), List.of(), List.of(), 1);
+        var manifest = new Backups.Manifest(
+                Backups.FORMAT, 2, "", "", 0, 0, List.of(), Map.of(), List.of(), List.of(), 1, List.of());
         var _ = SavedFile.write(
                 backups.storage(),
                 Json.compact(manifest),

@@ -89,16 +89,16 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
         Deadline deadline = Api.deadline();
         CatalogSnapshot catalog = store.catalog().latest(deadline);
         var entries = new ArrayList<Entry>();
-        // A backup has the objects of a bucket's origin, and must not have its keys.
-        BucketSettings.bucketsIn(catalog)
-                .forEach(bucket -> entries.add(new Entry(
-                        BUCKETS,
-                        bucket.name(),
-                        BucketVersioning.dated(bucket).toBuilder()
-                                .removeSettings(BucketOrigins.SETTING)
-                                .build()
-                                .toByteString(),
-                        "")));
+        var following = new ArrayList<String>();
+        for (var bucket : BucketSettings.bucketsIn(catalog)) {
+            BucketRecord.Builder saved =
+                    BucketVersioning.dated(bucket).toBuilder().removeSettings(BucketOrigins.SETTING);
+            BucketOrigins.forABackup(bucket.value()).ifPresent(origin -> {
+                saved.putSettings(BucketOrigins.SETTING, origin.toByteString());
+                following.add(bucket.name());
+            });
+            entries.add(new Entry(BUCKETS, bucket.name(), saved.build().toByteString(), ""));
+        }
         functions
                 .list(catalog)
                 .forEach(function -> entries.add(new Entry(
@@ -123,14 +123,7 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                                 .toByteString(),
                         "")));
         return Json.response(
-                200,
-                Map.of(
-                        "cluster",
-                        maps.current().cluster(),
-                        "entries",
-                        entries,
-                        "following",
-                        BucketOrigins.followedIn(catalog).keySet()));
+                200, Map.of("cluster", maps.current().cluster(), "entries", entries, "following", following));
     }
 
     private Response module(String hash) throws RequestFailure {
@@ -239,6 +232,13 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
             }
             var _ = settings.set(name, RESTORED_FROM, source, Api.transferDeadline());
         }
+        if (saved.containsSettings(BucketOrigins.SETTING) && !present.containsKey(BucketOrigins.SETTING)) {
+            var _ = settings.set(
+                    name,
+                    BucketOrigins.SETTING,
+                    Optional.of(saved.getSettingsOrThrow(BucketOrigins.SETTING)),
+                    Api.transferDeadline());
+        }
         Versioning versioning = BucketVersioning.of(saved);
         if (versioning != Versioning.UNVERSIONED) {
             // Another run may have finished the bucket meanwhile.
@@ -252,6 +252,7 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
             saved.toBuilder()
                     .removeSettings(RESTORED_FROM)
                     .removeSettings(HAS_ITS_OBJECTS)
+                    .removeSettings(BucketOrigins.SETTING)
                     .removeSettings(BucketLifecycles.SETTING)
                     .getSettingsMap()
                     .forEach((setting, value) ->

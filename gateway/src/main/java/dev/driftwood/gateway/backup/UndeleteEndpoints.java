@@ -129,10 +129,11 @@ public record UndeleteEndpoints(ObjectStore store) {
     }
 
     private DeletedObjects deletedIn(Endpoint.Call call) throws RequestFailure {
-        return store.listings()
+        DeletedObjects own = store.listings()
                 .deletedAfter(
                         BackupRequests.requireBucket(store, call.variable(), Api.deadline()),
                         number(call.request().target(), "since"));
+        return call.caller().isOwner() ? own.withEarlierBuckets() : own;
     }
 
     private static RequestFailure gone(ObjectName name) {

@@ -49,7 +49,12 @@ record VersionDescription(
                 version.metadata().user());
     }
 
-    /** It takes the key's next number, and has an id if the bucket's versioning gives one. */
+    /**
+     * It takes the key's next number, and has an id if the bucket's versioning gives one. It has an old date, so it says that it was not
+     * there all along.
+     *
+     * @param earliestMillis the date of the delete marker that it follows, or 0
+     */
     PutRequest toPutInUse(ObjectName name, Condition condition, long earliestMillis) {
         Instant modified = Instant.ofEpochMilli(Math.max(modifiedMillis, earliestMillis));
         return new PutRequest(
@@ -57,7 +62,14 @@ record VersionDescription(
                 new Metadata(contentType, metadata),
                 condition,
                 Map::of,
-                Optional.of(new Original(etag, modified, true, false, 0, 0, new Absence(0, 0))));
+                Optional.of(new Original(
+                        etag,
+                        modified,
+                        true,
+                        false,
+                        0,
+                        earliestMillis == 0 ? 0 : Absence.UNTIL_ITS_PUT,
+                        new Absence(modified.toEpochMilli(), Absence.UNTIL_ITS_PUT))));
     }
 
     PutRequest toPut(String bucket, Condition condition, long newNumber, long replacedMillis) {

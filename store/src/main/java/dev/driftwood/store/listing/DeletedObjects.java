@@ -38,13 +38,30 @@ public final class DeletedObjects {
     public record Page(List<Deleted> objects, Optional<String> next, long droppedMillis) {}
 
     DeletedObjects(Lister lister, Supplier<ClusterMap> maps, Bucket bucket, long afterMillis) {
+        this(
+                lister,
+                maps,
+                bucket.name(),
+                DeletedAfter.newBuilder()
+                        .setBucketId(bucket.id())
+                        .setMillis(afterMillis)
+                        .build());
+    }
+
+    private DeletedObjects(Lister lister, Supplier<ClusterMap> maps, String bucket, DeletedAfter wanted) {
         this.lister = lister;
         this.maps = maps;
-        this.bucket = bucket.name();
-        this.wanted = DeletedAfter.newBuilder()
-                .setBucketId(bucket.id())
-                .setMillis(afterMillis)
-                .build();
+        this.bucket = bucket;
+        this.wanted = wanted;
+    }
+
+    /** Also those of the buckets that had its name before. They may have been other people's. */
+    public DeletedObjects withEarlierBuckets() {
+        return new DeletedObjects(
+                lister,
+                maps,
+                bucket,
+                wanted.toBuilder().setWithEarlierBuckets(true).build());
     }
 
     public Page list(String prefix, String after, int limit, Deadline deadline) {

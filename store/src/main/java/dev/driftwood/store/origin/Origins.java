@@ -155,16 +155,15 @@ public final class Origins implements AutoCloseable {
     }
 
     /**
-     * The keys whose objects at the origin, if it has any, were displaced by a write and have not been copied since. Each became noncurrent
-     * by that write, and has an id if it belongs into its key's history.
+     * The keys that were deleted or displaced while the bucket followed its origin. One whose displaced object, if it has any, has yet to
+     * be copied has a number. It became noncurrent by that write, and has an id if it belongs into its key's history.
      */
-    public Listing displaced(Listing.Request request, Deadline deadline) {
-        Listing rows = settings()
-                .followed(request.bucket(), deadline)
+    public Listing overridden(Listing.Request request, Deadline deadline) {
+        return settings()
+                .last(request.bucket(), deadline)
+                .filter(BucketOrigins::remembersDeletes)
                 .map(origin -> node.store().listings().knownKeys().deleted(request, origin.getId(), deadline))
                 .orElseGet(() -> new Listing(List.of(), List.of(), Optional.empty()));
-        return new Listing(
-                rows.objects().stream().filter(row -> row.version() != 0).toList(), List.of(), rows.next());
     }
 
     /**

@@ -102,11 +102,12 @@ record KeptDeletes(TableView table, ByteString name) {
         Version newest = ListedRows.Row.of(
                         table.floor(RowKeys.deleted(name, Long.MAX_VALUE)).orElseThrow())
                 .version();
-        if (newest.getBucketId() != wanted.getBucketId()) {
+        Predicate<Version> counts =
+                version -> wanted.getWithEarlierBuckets() || version.getBucketId() == wanted.getBucketId();
+        if (!counts.test(newest)) {
             return Version.getDefaultInstance();
         }
-        Predicate<Version> isAfter = version ->
-                version.getBucketId() == wanted.getBucketId() && version.getNoncurrentMillis() > wanted.getMillis();
+        Predicate<Version> isAfter = counts.and(version -> version.getNoncurrentMillis() > wanted.getMillis());
         Version first = newest;
         for (long low = oldest.getNumber(), high = newest.getNumber(); low < high; ) {
             long middle = low + (high - low) / 2;
@@ -120,7 +121,7 @@ record KeptDeletes(TableView table, ByteString name) {
                 low = next.getNumber() + 1;
             }
         }
-        // It is of the bucket that was asked for, so the scan need not ask whether it is an orphan.
+        // It is of a bucket that was asked for, so the scan need not ask whether it is an orphan.
         return first.toBuilder()
                 .clearBucketId()
                 .clearMadeFrom()

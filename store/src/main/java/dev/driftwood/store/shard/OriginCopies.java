@@ -1,7 +1,6 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Displaced;
@@ -98,7 +97,7 @@ record OriginCopies(ShardUpdate shard, Write write) {
 
     /** The origin's later bytes still replace such a copy. */
     static void noteOwnAttribute(Table table, Version.Builder changed, String attribute) {
-        if (table.commandFormat().compareTo(FormatVersion.V51) <= 0) {
+        if (table.isCommandFromV51OrEarlier()) {
             changed.clearIsCopy();
         } else if (changed.getIsCopy()
                 && !changed.getCopyNote().getOwnAttributesList().contains(attribute)) {

@@ -84,7 +84,7 @@ public final class WriteCommands {
         request.original()
                 .ifPresent(original -> write.setIsRestored(true)
                         .setVersion(original.newNumber())
-                        .setReplacedMillis(original.replacedMillis())
+                        .setReplacedMillis(orNow(original.replacedMillis(), now))
                         .setModifiedMillis(original.modified().toEpochMilli())
                         .setHasNoId(!original.hasId()));
         request.original()
@@ -92,7 +92,7 @@ public final class WriteCommands {
                 .filter(absence -> !absence.equals(Absence.NONE))
                 .ifPresent(absence -> write.getAbsenceBuilder()
                         .setFromMillis(absence.fromMillis())
-                        .setUntilMillis(absence.untilMillis()));
+                        .setUntilMillis(orNow(absence.untilMillis(), now)));
         request.copy().ifPresent(copy -> {
             write.setCopiedFrom(copy.origin().getId())
                     .setCopyNote(CopyNote.newBuilder()
@@ -104,6 +104,10 @@ public final class WriteCommands {
         });
         request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
         return write;
+    }
+
+    private static long orNow(long millis, Instant now) {
+        return millis == Absence.UNTIL_ITS_PUT ? now.toEpochMilli() : millis;
     }
 
     public static Write.Builder complete(MultipartCompletion completion, Instant now) {
