@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,6 +179,26 @@ class LastFilesTest extends StoreScenario {
         eventually().until(() -> c.groups().files().areAllSpare());
         c.kill();
         assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aHolderIsBehindWhileItDoesNotLookAtItsNewEntries() {
+        rig.setRoster(ids(c, outsider));
+        outsider.store().start();
+        eventually()
+                .until(() -> outsider.files().size() == 1 && !outsider.groups().isBehind());
+        var looks = new CompletableFuture<Void>();
+        outsider.groups().beforeEachLocalRead(looks::join);
+        try {
+            eventually().until(() -> {
+                rig.log.applyAnEmptyEntry();
+                return outsider.groups().isBehind();
+            });
+        } finally {
+            looks.complete(null);
+        }
+
+        eventually().until(() -> !outsider.groups().isBehind());
     }
 
     @Test

@@ -77,6 +77,7 @@ final class ScriptedLog {
     private MemoryTable upperHalf = new MemoryTable();
     private RecoveryEpoch mapsEra = new RecoveryEpoch(0);
     private RecoveryEpoch shardsEra = new RecoveryEpoch(0);
+    private long emptyEntries;
     private volatile Duration commitTime = Duration.ZERO;
     private volatile Optional<NodeId> leader = Optional.empty();
     private volatile CommandGate leadersGate = CommandGate.OPEN;
@@ -236,8 +237,13 @@ final class ScriptedLog {
         return reader.apply(table, context());
     }
 
+    /** Its index otherwise stands still. */
+    synchronized void applyAnEmptyEntry() {
+        emptyEntries++;
+    }
+
     private synchronized ApplyContext context() {
-        return new ApplyContext(SHARD, shardsEra.firstIndex(), roster, range);
+        return new ApplyContext(SHARD, shardsEra.firstIndex() + emptyEntries, roster, range);
     }
 
     /** The log as one node sees it. Unless one is told to lead, the shard's clock moves only when the test moves it. */

@@ -1,6 +1,7 @@
 package dev.driftwood.store.upkeep;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CommittedMembers;
@@ -49,6 +50,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     private final ShardId shard;
     private final FileRepairQueue wanted = new FileRepairQueue(Deadline::after);
     private final FileRepairCursor walk;
+    private final UnseenEntries unseen = new UnseenEntries(MonotonicClock.SYSTEM);
 
     /** For the files that have been given up, the nodes that were asked. */
     private final Set<Set<NodeId>> vainSearches = ConcurrentHashMap.newKeySet();
@@ -64,7 +66,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         static final Probation NONE = new Probation(Long.MIN_VALUE, 0, 0);
     }
 
-    private record Sight(CommittedMembers roster, HashRange range, long lastSerial, List<Arrival> next) {}
+    private record Sight(long index, CommittedMembers roster, HashRange range, long lastSerial, List<Arrival> next) {}
 
     ReplicaFileRepair(StoreMaintenance.Node node, FileRebuilder fetcher, RepairWorkers workers, ShardId shard) {
         this.workers = workers;
@@ -100,7 +102,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     }
 
     boolean lacksFiles() {
-        return !hasWalkedAll || wanted.isAnyLacking();
+        return unseen.areOverdue(node.shards().appliedHere(shard)) || !hasWalkedAll || wanted.isAnyLacking();
     }
 
     @Override
@@ -136,6 +138,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
                 .readHere(
                         shard,
                         (view, context) -> new Sight(
+                                context.index(),
                                 context.roster(),
                                 context.range(),
                                 view.state().getLastSerial(),
@@ -144,6 +147,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
             return false;
         }
         if (!sight.get().roster().names(node.self())) {
+            unseen.noteSeenUpTo(sight.get().index());
             hasWalkedAll = true;
             return false;
         }
@@ -192,6 +196,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         }
         if (sight.next().size() < BATCH) {
             walk.moveTo(Math.max(walk.cursor(), sight.lastSerial()));
+            unseen.noteSeenUpTo(sight.index());
             hasWalkedAll = true;
         } else {
             walk.moveTo(sight.next().getLast().serial());
