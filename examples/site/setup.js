@@ -30,7 +30,9 @@ await Promise.all([
 // Keys from an earlier run are kept if they still suffice, because revoking one would end the URLs that it has signed.
 const saved = await readFile(siteFile, "utf8").then(JSON.parse, () => ({}));
 const { keys } = await cluster.api(owner, "GET", "/v1/keys");
-const suffices = (key, grants) => ["read", "write", "invoke"].every((right) => grants[right].every((name) => key[right].includes(name)));
+// The cluster shows the grant of a whole bucket with a slash at its end.
+const suffices = (key, grants) =>
+  ["read", "write", "invoke"].every((right) => grants[right].every((name) => key[right].includes(right === "invoke" ? name : `${name}/`)));
 const keptOrNew = (old, grants) =>
   keys.some((key) => key.access_key === old?.access_key && suffices(key, grants)) ? old : cluster.api(owner, "POST", "/v1/keys", grants);
 
@@ -50,9 +52,23 @@ const triggerKey = await keptOrNew(saved.triggerKey, {
 });
 await writeFile(siteFile, JSON.stringify({ nodes, origin, webKey, triggerKey }, null, 2), { mode: 0o600 });
 
+const { triggers } = await cluster.api(owner, "GET", "/v1/triggers");
+
+/**
+ * Only its own key can change a trigger, so one that an earlier key made is made anew. That covers what the old one had yet to do.
+ * @param {string} name
+ * @param {object} definition
+ */
+async function putTrigger(name, definition) {
+  const old = triggers.find((trigger) => trigger.name === name);
+  const isOurs = old?.access_key === triggerKey.access_key;
+  if (old && !isOurs) await cluster.api(owner, "DELETE", `/v1/triggers/${name}`);
+  await cluster.api(triggerKey, "PUT", `/v1/triggers/${name}`, isOurs ? definition : { ...definition, existing: true });
+}
+
 // Each trigger is named after its bucket. The second feeds the first. The last two may take minutes, so they start workflows.
 await Promise.all([
-  cluster.api(triggerKey, "PUT", `/v1/triggers/${PHOTOS}`, {
+  putTrigger(PHOTOS, {
     prefix: PHOTOS,
     function: "thumbnail",
     arguments: {
@@ -61,21 +77,26 @@ await Promise.all([
       renditions: SIDES.map((side) => ({ max_side: side, output: `${SIZES}/${tileKey(side, "{key}")}` })),
     },
   }),
-  cluster.api(triggerKey, "PUT", `/v1/triggers/${CLIPS}`, {
+  putTrigger(CLIPS, {
     prefix: CLIPS,
     function: "preview",
     arguments: { source: "{object}", output: `${PHOTOS}/{key}`, max_side: 1600, format: "jpeg", skip_dark: true },
   }),
-  cluster.api(triggerKey, "PUT", `/v1/triggers/${CLIPS}-segments`, {
+  putTrigger(`${CLIPS}-segments`, {
     prefix: CLIPS,
     function: "stream",
     workflow: true,
     arguments: { source: "{object}", ahead: true },
   }),
-  cluster.api(triggerKey, "PUT", `/v1/triggers/${CLIPS}-mp4`, {
+  putTrigger(`${CLIPS}-mp4`, {
     prefix: CLIPS,
     function: "convert",
     workflow: true,
     arguments: { source: "{object}", output: `${SIZES}/${downloadKey("{key}")}`, max_side: 1280, lufs: -16 },
   }),
 ]);
+
+// These have signed no URL, and own no trigger any more.
+for (const { name, access_key } of keys) {
+  if (name === "gallery-triggers" && access_key !== triggerKey.access_key) await cluster.api(owner, "DELETE", `/v1/keys/${access_key}`);
+}

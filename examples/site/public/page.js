@@ -60,6 +60,9 @@ function clip([{ path }], signal, onFailed) {
   return video;
 }
 
+/** @param {number} bytes */
+const size = (bytes) => (bytes < 2 ** 20 ? `${Math.ceil(bytes / 2 ** 10)} KiB` : `${(bytes / 2 ** 20).toFixed(1)} MiB`);
+
 /** It is aborted when the large view closes or turns to another item. Whatever arrives for it after that is dropped. */
 let currentView = new AbortController();
 
@@ -87,7 +90,7 @@ async function enlarge(item) {
   $("#view").replaceChildren(view);
 
   const { format, width, height, bytes, download } = await api(`items/${item.id}/facts`).catch(() => ({}));
-  if (format) say("#facts", `The original is ${format.toUpperCase()}, ${width} × ${height}, ${(bytes / 2 ** 20).toFixed(1)} MiB`);
+  if (format) say("#facts", `The original is ${format.toUpperCase()}, ${width} × ${height}, ${size(bytes)}`);
   if (download && !signal.aborted) Object.assign($("#download"), { href: node + download, textContent: "The whole clip as an MP4" });
 }
 
@@ -96,7 +99,7 @@ const unfinished = new Set(JSON.parse(sessionStorage.getItem("uploads") ?? "[]")
 const saveUnfinished = () => sessionStorage.setItem("uploads", JSON.stringify([...unfinished]));
 
 /**
- * @param {{name: string, id?: string}} entry it has an id once the cluster has the file
+ * @param {{name: string, id?: string, failure?: string}} entry it has an id once the cluster has the file, or else may say why it has not
  * @param {File} [file] a reload loses it
  */
 async function follow(entry, file) {
@@ -119,7 +122,7 @@ async function follow(entry, file) {
   saveUnfinished();
   try {
     if (file) entry.id = await upload(file, report);
-    if (!entry.id) throw new Rejection("The page was left during this upload. Add it again if it does not appear.");
+    if (!entry.id) throw new Rejection(entry.failure ?? "The page was left during this upload. Add it again if it does not appear.");
     saveUnfinished();
     report("Making its sizes…");
     const item = await sizesOf(entry.id);
@@ -129,6 +132,8 @@ async function follow(entry, file) {
     finish();
   } catch (error) {
     words.textContent = error instanceof Rejection ? error.message : "The upload did not get through. Please try again later.";
+    entry.failure = words.textContent;
+    saveUnfinished();
     row.className = "failed";
     progress.hidden = true;
     dismiss.hidden = false;

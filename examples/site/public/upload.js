@@ -9,6 +9,9 @@ const API_TIMEOUT_MS = 30_000;
 const POLL_MS = 400;
 const SIZES_TIMEOUT_MS = 120_000;
 
+/** An object has 2 KiB of metadata, and a character takes up to 12 bytes of it. */
+const MAX_NAME_CHARACTERS = 160;
+
 /** Its message is for the visitor, and trying again would not help. */
 export class Rejection extends Error {}
 
@@ -70,7 +73,7 @@ async function send(file, report) {
 function post(node, form, file, report) {
   const body = new FormData();
   for (const [name, value] of Object.entries(form.fields)) body.append(name, value);
-  body.append("x-amz-meta-name", encodeURIComponent(file.name));
+  body.append("x-amz-meta-name", encodeURIComponent([...file.name.toWellFormed()].slice(0, MAX_NAME_CHARACTERS).join("")));
   body.append("file", file);
 
   return new Promise((resolve, reject) => {

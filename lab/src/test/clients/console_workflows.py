@@ -22,6 +22,7 @@ def main(node, function, arguments, failed):
         browser.evaluate(f"document.querySelector('[name=arguments]').value = {json.dumps(arguments)}")
         browser.enter("#workflows-panel form", function)
         press(browser, "[data-method=DELETE][data-path*=console-]")
+        press(browser, "dialog[open] [value=cancel]")
         browser.until("!document.querySelector('[data-path*=console-]')")
         press(browser, f"[data-path$='{failed}/retry']")
         browser.until(f"!document.querySelector('[data-path$=\"{failed}/retry\"]')")

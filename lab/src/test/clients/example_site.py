@@ -67,6 +67,10 @@ def main(site, *files):
         drop(browser, files)
         settle(browser)
         errors = each(browser, "#uploads li", "innerText")
+        browser.evaluate("document.body.replaceChildren()")
+        visit(browser, site)
+        settle(browser)
+        reloaded = each(browser, "#uploads li", "innerText")
         each(browser, "#uploads button", "click()")
         interrupted = rows_after_a_reload(browser, site, files[0])
         browser.evaluate("scrollTo(0, 0)")
@@ -80,7 +84,7 @@ def main(site, *files):
         browser.until("document.querySelector('dialog')?.open === false")
         names = each(browser, "#gallery img", "alt")
         seen = {"errors": errors, "tiles": tiles, "names": names, "late": late, "interrupted": interrupted}
-        print(json.dumps({**seen, **views}))
+        print(json.dumps({**seen, **views, "reloaded": reloaded}))
 
 
 if __name__ == "__main__":

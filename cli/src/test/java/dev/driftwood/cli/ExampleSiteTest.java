@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
@@ -20,10 +21,14 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One command starts the gallery, and Chromium uses it as a visitor would. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ExampleSiteTest {
     private static final Terminal TERMINAL = new Terminal();
 
@@ -122,6 +127,9 @@ class ExampleSiteTest {
                         error -> assertThat(error).contains("notes.jpg", "not a picture"),
                         error -> assertThat(error).contains("blocked.jpg", "moderation service has refused"),
                         error -> assertThat(error).contains("huge.jpg", "too large"));
+        assertThat(seen.path("reloaded"))
+                .map(JsonNode::asText)
+                .anyMatch(row -> row.contains("huge.jpg") && row.contains("too large"));
         assertThat(seen.path("tiles")).hasSize(5).allMatch(url -> url.asText().contains("/gallery-sizes/480/"));
         assertThat(seen.path("names")).map(JsonNode::asText).contains("clip.mov", "<b>é 100%.mp4");
         assertThat(seen.path("late")).map(JsonNode::asText).containsExactly("IMG");
@@ -140,6 +148,36 @@ class ExampleSiteTest {
         assertThat(owner.send("GET", Json.parse(download).path("download").asText())
                         .header("Content-Type"))
                 .contains("video/mp4");
+    }
+
+    /** It revokes a key of the running site, so it comes last. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void setUpKeepsItsKeysWhenItIsRunAgainAndTakesOverTheTriggersOfAKeyThatWasLost(@TempDir Path folder) {
+        Path own = TERMINAL.dir().resolve("site.json");
+        JsonNode before = Json.read(own, JsonNode.class);
+        assertThat(setUp(own)).isEqualTo(before);
+
+        JsonNode anew = setUp(folder.resolve("lost.json"));
+        assertThat(TERMINAL.cluster()
+                        .clients()
+                        .getFirst()
+                        .send("GET", "/v1/triggers")
+                        .json()
+                        .findValuesAsText("access_key"))
+                .hasSize(4)
+                .containsOnly(anew.at("/triggerKey/access_key").asText());
+    }
+
+    private static JsonNode setUp(Path keys) {
+        ExternalCommand.of(
+                        "node",
+                        Checkout.root().resolve("build/site/setup.js").toString(),
+                        TERMINAL.dir().resolve(ClusterFile.NAME).toString(),
+                        keys.toString(),
+                        address)
+                .run();
+        return Json.read(keys, JsonNode.class);
     }
 
     @Test

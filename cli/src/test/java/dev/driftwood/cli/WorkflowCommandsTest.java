@@ -146,6 +146,22 @@ class WorkflowCommandsTest {
     }
 
     @Test
+    void theConsoleDestroysNothingByASlipAndSaysNothingFalse() {
+        String script =
+                Checkout.root().resolve("lab/src/test/clients/console_slips.py").toString();
+
+        assertThat(ExternalCommand.of(
+                                "env",
+                                "DRIFTWOOD_TOKEN=" + node().token(),
+                                "/usr/bin/python3",
+                                "-B",
+                                script,
+                                node().url().toString())
+                        .run())
+                .isEmpty();
+    }
+
+    @Test
     void theConsoleStartsCancelsAndRetries() throws DriftwoodException, InterruptedException {
         library().start("steps", Map.of("log", "flows/shown", "needs", "flows/later"), "shown");
         assertThat(library().await("shown").state()).isEqualTo(Workflow.State.FAILED);

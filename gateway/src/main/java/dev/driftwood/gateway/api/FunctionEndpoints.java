@@ -3,6 +3,7 @@ package dev.driftwood.gateway.api;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.prepare.StrippedModule;
 import dev.driftwood.gateway.api.Endpoint.Audience;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -54,13 +55,18 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
             String deployed,
             Map<String, Long> limits,
             Map<String, List<String>> grants,
-            List<String> fetch,
-            List<String> secrets,
-            Map<String, String> settings,
+            @Nullable List<String> fetch,
+            @Nullable List<String> secrets,
+            @Nullable Map<String, String> settings,
             EngineChoice engine,
             @Nullable String compileError,
             @Nullable String startUpError) {
         static Description of(FunctionVersion function) {
+            return of(function, true);
+        }
+
+        static Description of(FunctionVersion function, boolean showsEnvironment) {
+            Environment environment = function.environment();
             return new Description(
                     function.name(),
                     function.version(),
@@ -72,10 +78,13 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
                             function.grants().read(),
                             "write",
                             function.grants().write())),
-                    function.environment().getOriginsList(),
-                    function.environment().getSecretsList(),
-                    new TreeMap<>(function.environment().getSettingsList().stream()
-                            .collect(Collectors.toMap(Environment.Setting::getName, Environment.Setting::getValue))),
+                    showsEnvironment ? environment.getOriginsList() : null,
+                    showsEnvironment ? environment.getSecretsList() : null,
+                    !showsEnvironment
+                            ? null
+                            : new TreeMap<>(environment.getSettingsList().stream()
+                                    .collect(Collectors.toMap(
+                                            Environment.Setting::getName, Environment.Setting::getValue))),
                     function.engine(),
                     function.compileError().orElse(null),
                     function.startUpError().orElse(null));
@@ -115,12 +124,12 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
                 Endpoint.of("rollback", "POST", "/v1/functions/{name}/rollback", this::rollBack)
                         .accepting(AcceptedInputs.NONE.withParameters("version"))
                         .openTo(Audience.DEPLOYERS),
-                Endpoint.of("delete_function", "DELETE", "/v1/functions/{name}", call -> delete(call.variable()))
+                Endpoint.of("delete_function", "DELETE", "/v1/functions/{name}", this::delete)
                         .openTo(Audience.DEPLOYERS),
                 Endpoint.of("find_function", "GET", "/v1/functions/{name}", call -> find(call.variable()))
                         .openTo(Audience.INVOKERS_AND_DEPLOYERS),
                 Endpoint.of("engines", "GET", "/v1/engines", _ -> engines()).openTo(Audience.MONITORS),
-                Endpoint.of("list_functions", "GET", "/v1/functions", _ -> list())
+                Endpoint.of("list_functions", "GET", "/v1/functions", call -> list(call.caller()))
                         .oneAtATime()
                         .openTo(Audience.MONITORS));
     }
@@ -135,13 +144,13 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
 
     /** The module goes to the disk as it arrives. What is admitted bounds how many do so at once. */
     private Deployment begin(Endpoint.Call call) throws IOException {
-        UnaryOperator<FunctionSettings> change = changeIn(call.request().target());
+        UnaryOperator<FunctionSettings> change = changeIn(call);
         InputStream body = call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES);
         long length = call.request().length();
         try (var _ = call.admission().admit(length < 0 ? MOST_ADMITTED_BYTES : Math.min(length, MOST_ADMITTED_BYTES))) {
             return functions.beginDeployment(call.variable(), StrippedModule.read(body), change, deployerOf(call));
         } catch (GrantsExceededException e) {
-            throw ErrorCode.ACCESS_DENIED.because(e.getMessage() + " Name only grants that the key has.");
+            throw ErrorCode.ACCESS_DENIED.because(String.valueOf(e.getMessage()));
         } catch (InvalidModuleException e) {
             throw ErrorCode.INVALID_FUNCTION.because(String.valueOf(e.getMessage()));
         }
@@ -193,9 +202,14 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
         }
     }
 
-    private Response delete(String name) throws RequestFailure {
-        if (!functions.delete(name)) {
-            throw noSuchFunction(name);
+    private Response delete(Endpoint.Call call) throws RequestFailure {
+        String name = call.variable();
+        try {
+            if (!functions.delete(name, deployerOf(call))) {
+                throw noSuchFunction(name);
+            }
+        } catch (GrantsExceededException e) {
+            throw ErrorCode.ACCESS_DENIED.because(String.valueOf(e.getMessage()));
         }
         return Json.response(200, Map.of("deleted", name));
     }
@@ -216,16 +230,25 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
                         functions.engines().stream().map(EngineDescription::of).toList()));
     }
 
-    private Response list() {
+    /** A key that only monitors is not shown what a deployment was told. */
+    private Response list(Caller caller) {
         return Json.response(
                 200,
                 Map.of(
                         "functions",
-                        functions.list().stream().map(Description::of).toList()));
+                        functions.list().stream()
+                                .map(function -> Description.of(
+                                        function,
+                                        caller.grants().mayInvoke(function.name())
+                                                || caller.permissions().mayDeploy(function.name())))
+                                .toList()));
     }
 
     /** Each limit stays unless it is named. The grants stay unless one is named, and are then only what is named. */
-    private UnaryOperator<FunctionSettings> changeIn(RequestTarget query) throws RequestFailure {
+    private UnaryOperator<FunctionSettings> changeIn(Endpoint.Call call) throws RequestFailure {
+        RequestTarget query = call.request().target();
+        Deployer deployer = deployerOf(call);
+        String name = call.variable();
         Optional<Grants> grants = query.has("read") || query.has("write")
                 ? Optional.of(Permissions.parseGrants(query.all("read"), query.all("write")))
                 : Optional.empty();
@@ -238,7 +261,7 @@ public record FunctionEndpoints(Functions functions, AllowedHosts fetchHosts) {
         EnvironmentChange environment = EnvironmentChange.in(query, fetchHosts);
         return before -> new FunctionSettings(
                 limitsIn(query, before.limits()),
-                grants.orElse(before.grants()),
+                deployer.confine(name, grants.orElse(before.grants())),
                 environment.applyTo(before.environment()));
     }
 

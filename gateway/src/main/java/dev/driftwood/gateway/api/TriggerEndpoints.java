@@ -180,7 +180,7 @@ public final class TriggerEndpoints {
 
     /** A change has been made by now, so its reply asks no shard and cannot fail. */
     private Response reply(Trigger saved) {
-        return Json.response(200, TriggerReplies.describe(saved, Optional.empty(), Optional.empty(), clock));
+        return Json.response(200, TriggerReplies.describe(saved, Optional.empty(), Optional.empty(), clock, true));
     }
 
     private Response delete(Endpoint.Call call) throws RequestFailure {
@@ -204,7 +204,12 @@ public final class TriggerEndpoints {
         Optional<Totals> totals = Optional.of(
                 triggers.backlogs().waiting(ShardSurveyLimiter.patienceOf(call)).totals());
         return chosen.stream()
-                .map(trigger -> TriggerReplies.describe(trigger, triggers.obstacleOf(trigger), totals, clock))
+                .map(trigger -> TriggerReplies.describe(
+                        trigger,
+                        triggers.obstacleOf(trigger),
+                        totals,
+                        clock,
+                        TriggerAccess.controlledBy(call.caller()).test(trigger)))
                 .toList();
     }
 }

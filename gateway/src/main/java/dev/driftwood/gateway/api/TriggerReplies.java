@@ -22,10 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class TriggerReplies {
     private TriggerReplies() {}
 
-    /** @param totals nothing in the reply to a change, which asks no shard */
+    /**
+     * @param totals nothing in the reply to a change, which asks no shard
+     * @param isCallers otherwise the caller only monitors it, and sees neither its arguments nor its receiver
+     */
     static Description describe(
-            Trigger trigger, Optional<Obstacle> obstacle, Optional<Totals> totals, InstantSource clock) {
-        Definition definition = Definition.of(trigger, obstacle);
+            Trigger trigger,
+            Optional<Obstacle> obstacle,
+            Optional<Totals> totals,
+            InstantSource clock,
+            boolean isCallers) {
+        Definition definition = Definition.of(trigger, obstacle, isCallers);
         return trigger.kind() == Trigger.Kind.JOB
                 ? OfJob.of(trigger, definition, totals)
                 : OfTrigger.of(
@@ -45,14 +52,14 @@ final class TriggerReplies {
             String prefix,
             List<String> suffixes,
             String function,
-            @JsonRawValue String arguments,
+            @JsonRawValue @Nullable String arguments,
             boolean workflow,
             @Nullable Double rate,
             @JsonProperty("notify") @Nullable String receiver,
             @Nullable String accessKey,
             String modified,
             @Nullable Obstacle stalled) {
-        static Definition of(Trigger trigger, Optional<Obstacle> obstacle) {
+        static Definition of(Trigger trigger, Optional<Obstacle> obstacle, boolean isCallers) {
             String receiver = trigger.definition().getNotify();
             double rate = trigger.definition().getRate();
             return new Definition(
@@ -60,10 +67,10 @@ final class TriggerReplies {
                     trigger.prefix(),
                     trigger.filter().getSuffixesList(),
                     trigger.function(),
-                    trigger.arguments(),
+                    isCallers ? trigger.arguments() : null,
                     trigger.definition().getIsWorkflow(),
                     rate == 0 ? null : rate,
-                    receiver.isEmpty() ? null : receiver,
+                    receiver.isEmpty() || !isCallers ? null : receiver,
                     trigger.accessKey().orElse(null),
                     trigger.modified().toString(),
                     obstacle.orElse(null));

@@ -75,6 +75,10 @@ public record WorkflowEndpoints(
         String key = InvocationEndpoints.keyOf(call);
         String id = key != null ? key : newIds.next(caller.invocationPrefix(), Optional.empty());
         try {
+            if (id.equals(".") || id.equals("..")) {
+                throw ErrorCode.INVALID_ARGUMENT.because(
+                        "A workflow's id cannot be . or .., since browsers drop those from a path.");
+            }
             Optional<String> receiver = call.request().header("Driftwood-Notify");
             var request = new InvocationRequest(
                     caller.invocationPrefix() + id,

@@ -13,14 +13,18 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 
@@ -28,8 +32,6 @@ import org.apache.hc.core5.http.io.entity.EntityTemplate;
 public final class FetchSender implements OutsideClient {
     private static final int MAX_REPLY_BYTES = 4 << 20;
     private static final int PIECE_BYTES = 16 << 10;
-
-    record Prepared(HttpUriRequestBase request, List<String> secrets) {}
 
     private final OutboundHttp http;
     private final Function<String, Optional<String>> secrets;
@@ -65,16 +67,24 @@ public final class FetchSender implements OutsideClient {
             Duration patience,
             IntConsumer pays) {
         try {
-            Prepared prepared = prepare(asked);
-            body.ifPresent(streamed -> prepared.request.setEntity(
-                    new EntityTemplate(streamed.length(), null, null, streamed.writer()::writeTo)));
-            List<String> hidden = Stream.concat(
-                            prepared.secrets.stream(),
-                            granted.stream().map(secrets).flatMap(Optional::stream))
-                    .distinct()
-                    .sorted(Comparator.comparingInt(String::length).reversed())
-                    .toList();
-            return http.exchange(prepared.request, patience, reply -> read(reply, hidden, pays));
+            HttpUriRequestBase request = prepare(asked);
+            body.ifPresent(streamed ->
+                    request.setEntity(new EntityTemplate(streamed.length(), null, null, streamed.writer()::writeTo)));
+            Set<String> hidden = granted.stream()
+                    .map(secrets)
+                    .flatMap(Optional::stream)
+                    .collect(Collectors.toCollection(HashSet::new));
+            return http.exchange(
+                    request,
+                    connected -> hidden.addAll(setHeaders(asked, connected)),
+                    patience,
+                    reply -> read(
+                            reply,
+                            hidden.stream()
+                                    .sorted(Comparator.comparingInt(String::length)
+                                            .reversed())
+                                    .toList(),
+                            pays));
         } catch (Unanswered e) {
             return new EffectAnswer.Declined(
                     e.isTimeout ? "fetch_timeout" : "fetch_failed",
@@ -82,11 +92,20 @@ public final class FetchSender implements OutsideClient {
         }
     }
 
-    Prepared prepare(OutsideRequest asked) throws Unanswered {
+    HttpUriRequestBase prepare(OutsideRequest asked) throws Unanswered {
         HttpUriRequestBase request = http.request(asked.getMethod(), asked.getUrl(), asked.getInvocation());
         // A service that leaves a body unread takes it for a further request, whose reply would go to the connection's
         // next user.
         request.setHeader("Connection", "close");
+        var _ = setHeaders(asked, request);
+        if (!asked.getBody().isEmpty()) {
+            request.setEntity(new ByteArrayEntity(asked.getBody().toByteArray(), null));
+        }
+        return request;
+    }
+
+    /** Returns the secrets that it has used. Call it again once the connection stands, since one may have changed meanwhile. */
+    List<String> setHeaders(OutsideRequest asked, HttpRequest request) throws Unanswered {
         List<String> used = new ArrayList<>();
         List<Map.Entry<String, StringBuilder>> headers = new ArrayList<>();
         for (OutsideRequest.HeaderPart part : asked.getHeadersList()) {
@@ -103,16 +122,14 @@ public final class FetchSender implements OutsideClient {
                 headers.getLast().getValue().append(used.getLast());
             }
         }
+        headers.forEach(header -> request.removeHeaders(header.getKey()));
         headers.forEach(
                 header -> request.addHeader(header.getKey(), header.getValue().toString()));
         // HTTP demands that this method's body has a type.
         if (asked.getMethod().equals("OPTIONS") && !request.containsHeader("Content-Type")) {
             request.setHeader("Content-Type", "application/octet-stream");
         }
-        if (!asked.getBody().isEmpty()) {
-            request.setEntity(new ByteArrayEntity(asked.getBody().toByteArray(), null));
-        }
-        return new Prepared(request, used);
+        return used;
     }
 
     private static EffectAnswer read(ClassicHttpResponse reply, List<String> secrets, IntConsumer pays)

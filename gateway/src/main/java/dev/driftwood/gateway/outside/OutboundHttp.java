@@ -17,11 +17,14 @@ import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.ChainElement;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.MessageConstraintException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.io.CloseMode;
@@ -42,6 +45,8 @@ public final class OutboundHttp implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 2048;
 
     private static final int MAX_CONNECTIONS_TO_A_HOST = 1024;
+    private static final String LAST_TOUCH = "last touch";
+
     private static final RequestConfig PLAIN = RequestConfig.custom()
             .setAuthenticationEnabled(false)
             .setProtocolUpgradeEnabled(false)
@@ -71,6 +76,13 @@ public final class OutboundHttp implements AutoCloseable {
     interface Reader<T> {
         /** What it leaves unread is dropped with the connection. */
         T read(ClassicHttpResponse reply) throws IOException;
+    }
+
+    /** Finishes a request once its connection stands, which may be seconds after it was made. */
+    interface LastTouch {
+        LastTouch NONE = _ -> {};
+
+        void apply(HttpRequest request) throws Unanswered;
     }
 
     private final AllowedHosts hosts;
@@ -119,15 +131,18 @@ public final class OutboundHttp implements AutoCloseable {
     }
 
     /** The patience runs from the wait for a connection to the reader's end. Only the look-up of a name can outlast it. */
-    <T> T exchange(HttpUriRequestBase request, Duration patience, Reader<T> reader) throws Unanswered {
+    <T> T exchange(HttpUriRequestBase request, LastTouch lastTouch, Duration patience, Reader<T> reader)
+            throws Unanswered {
         if (!patience.isPositive()) {
             throw new Unanswered("No time was left to send it.", true);
         }
         CloseableHttpClient client = client();
         CompletableFuture<?> ended = abortAfter(patience, request);
+        HttpClientContext context = HttpClientContext.create();
+        context.setAttribute(LAST_TOUCH, lastTouch);
         try {
-            return reader.read(client.executeOpen(null, request, null));
-        } catch (OutsideClient.Stopped stopped) {
+            return reader.read(client.executeOpen(null, request, context));
+        } catch (OutsideClient.Stopped | Unanswered stopped) {
             throw stopped;
         } catch (ForbiddenAddress _) {
             throw new Unanswered("Its address is one that " + hosts.setting() + " cannot or does not allow.", false);
@@ -176,6 +191,12 @@ public final class OutboundHttp implements AutoCloseable {
                     .setConnectionManager(connections.build())
                     .setDefaultRequestConfig(PLAIN)
                     .setUserAgent("Driftwood")
+                    .addExecInterceptorAfter(ChainElement.CONNECT.name(), LAST_TOUCH, (request, scope, chain) -> {
+                        if (scope.clientContext.getAttribute(LAST_TOUCH) instanceof LastTouch lastTouch) {
+                            lastTouch.apply(request);
+                        }
+                        return chain.proceed(request, scope);
+                    })
                     .evictIdleConnections(TimeValue.ofSeconds(30))
                     .disableRedirectHandling()
                     .disableAutomaticRetries()

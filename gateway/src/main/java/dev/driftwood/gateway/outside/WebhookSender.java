@@ -10,6 +10,7 @@ import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.notice.NoticeSender;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Notice;
+import dev.driftwood.invocation.wire.OutsideRequest;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,16 +38,16 @@ public record WebhookSender(OutboundHttp notices, FetchSender fetches, Credentia
     @Override
     public void post(Notice notice, Entry record) throws IOException {
         if (notice.getIsOfItsFunction()) {
-            post(
-                    fetches.http(),
-                    fetches.prepare(record.getEnding().getAfterCommit(0)).request());
+            OutsideRequest asked = record.getEnding().getAfterCommit(0);
+            post(fetches.http(), fetches.prepare(asked), connected -> fetches.setHeaders(asked, connected));
         } else {
-            post(notices, signed(notice, record));
+            post(notices, signed(notice, record), OutboundHttp.LastTouch.NONE);
         }
     }
 
-    private void post(OutboundHttp http, HttpUriRequestBase request) throws IOException {
-        HttpResponse answer = http.exchange(request, PATIENCE, reply -> {
+    private void post(OutboundHttp http, HttpUriRequestBase request, OutboundHttp.LastTouch lastTouch)
+            throws IOException {
+        HttpResponse answer = http.exchange(request, lastTouch, PATIENCE, reply -> {
             var ended = OutboundHttp.abortAfter(WAIT_FOR_BODY, request);
             EntityUtils.consumeQuietly(reply.getEntity());
             ended.complete(null);

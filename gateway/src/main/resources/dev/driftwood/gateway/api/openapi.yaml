@@ -1571,9 +1571,9 @@ components:
           type: object
           required: [read, write]
           additionalProperties: {$ref: "#/components/schemas/Prefixes"}
-        fetch: {type: array, items: {type: string}, description: The origins that it may ask}
-        secrets: {type: array, items: {type: string}}
-        settings: {type: object, additionalProperties: {type: string}}
+        fetch: {type: [array, "null"], items: {type: string}, description: The origins that it may ask}
+        secrets: {type: [array, "null"], items: {type: string}}
+        settings: {type: [object, "null"], additionalProperties: {type: string}, description: "Null, as are `fetch` and `secrets`, for a key that may neither invoke nor deploy it"}
         engine: {enum: [native, jvm], description: The fastest engine that it has been compiled for}
         compile_error: {type: [string, "null"], description: Why the native compiler rejected it}
         start_up_error: {type: [string, "null"], description: "Why its start-up could not be captured, so that each call runs it"}
@@ -1673,7 +1673,7 @@ components:
         prefix: {type: string}
         suffixes: {type: array, items: {type: string}}
         function: {type: string}
-        arguments: {type: object}
+        arguments: {type: [object, "null"], description: "Null, as is `notify`, for a key that only monitors it"}
         rate: {type: [number, "null"]}
         access_key: {type: [string, "null"]}
         modified: {type: string, format: date-time}
@@ -1698,7 +1698,7 @@ components:
         name: {type: string}
         prefix: {type: string}
         function: {type: string}
-        arguments: {type: object}
+        arguments: {type: [object, "null"], description: "Null, as is `notify`, for a key that only monitors it"}
         access_key: {type: [string, "null"], description: "The key that made it, or null for the cluster's owner"}
         modified: {type: string, format: date-time}
         stalled: {enum: [no_such_function, key_revoked, null]}

@@ -27,11 +27,12 @@ const someNames = names => names.slice(0, 8).join(", ") + (names.length > 8 ? ` 
 
 const missingShards = number => number ? html("p", {class: "bad"}, `${number} shards did not answer, and what they hold is missing here.`) : "";
 
-// Redraws a panel. A link that had the keyboard's focus keeps it.
+// Redraws a panel. A link or a button that had the keyboard's focus keeps it.
 function show(selector, ...children) {
-  const panel = $(selector), focused = panel.querySelector("a:focus")?.hash;
+  const panel = $(selector), target = control => control?.hash ?? control?.dataset.path;
+  const focused = target(panel.querySelector("a:focus, button:focus"));
   panel.replaceChildren(...children);
-  [...panel.querySelectorAll("a")].find(link => link.hash === focused)?.focus({preventScroll: true});
+  [...panel.querySelectorAll("a, button")].find(control => target(control) === focused)?.focus({preventScroll: true});
 }
 
 function table(headings, rows, whenEmpty) {

@@ -20,7 +20,24 @@ function minuteChart(layers, lastMinute, scale, describe) {
     faint(scale(Math.max(...totals))));
 }
 
-const perSecond = inAMinute => (inAMinute / 60).toLocaleString("en", {maximumSignificantDigits: 3, maximumFractionDigits: 2, roundingPriority: "lessPrecision"});
+// Two readings that are further apart say little about now.
+const LONGEST_RATE_MS = 30_000;
+
+/**
+ * Gives each function the calls a second that have ended since the reading before, or NaN if that cannot be told.
+ * @param {Record<string, any>} now
+ * @param {Record<string, any>} [before]
+ */
+function withRates(now, before) {
+  const readAt = performance.now(), elapsed = readAt - before?.readAt;
+  const minutes = 1 + (Date.parse(now.last_minute) - Date.parse(before?.last_minute)) / 60_000;
+  const ended = (statistics, last) => statistics ? [...statistics.minutes.succeeded.slice(-last), ...statistics.minutes.failed.slice(-last)].reduce((a, b) => a + b) : 0;
+  const areAlike = elapsed < LONGEST_RATE_MS && minutes >= 1 && String(now.silent_nodes) === String(before?.silent_nodes);
+  const rateOf = each => areAlike ? 1000 * (ended(each, minutes) - ended(before?.functions.find(({name}) => name === each.name), 1)) / elapsed : NaN;
+  return {...now, readAt, functions: now.functions.map(each => ({...each, rate: rateOf(each)}))};
+}
+
+const perSecond = rate => !(rate >= 0) ? "…" : rate.toLocaleString("en", {maximumSignificantDigits: 3, maximumFractionDigits: 2, roundingPriority: "lessPrecision"});
 
 function functionRow(statistics, period, lastMinute) {
   const {succeeded, failed, refused, mean_wait_ms: waits} = statistics.minutes;
@@ -28,7 +45,7 @@ function functionRow(statistics, period, lastMinute) {
   const wait = ms => ended ? duration(ms) : "";
   return [
     html("b", {}, statistics.name), count(ended), badIfAny(totals.failed), badIfAny(totals.refused),
-    perSecond(succeeded.at(-2) + failed.at(-2)), wait(totals.cpu_ms),
+    perSecond(statistics.rate), wait(totals.cpu_ms),
     minuteChart([["succeeded", succeeded], ["failed", failed], ["refused", refused]], lastMinute, count,
       minute => `${succeeded[minute]} succeeded, ${failed[minute]} failed, ${refused[minute]} refused`),
     wait(totals.median_wait_ms), wait(totals.tail_wait_ms), wait(totals.longest_wait_ms),
@@ -53,19 +70,22 @@ function drawStatistics({functions, recent, last_minute: lastMinute, silent_node
   const sends = ({last_hour: hour}) => hour.succeeded + hour.failed + hour.refused;
   const busiestFirst = functions.toSorted((a, b) => sends(b) - sends(a));
   show("#functions",
-    table(["Function", "Calls", "Failed", "Refused", html("span", {title: "In the last whole minute"}, "Calls/s"), "CPU time", "Calls by the minute", "Median wait", "99%", "Longest", "Mean wait by the minute"],
+    table(["Function", "Calls", "Failed", "Refused", html("span", {title: "In the last few seconds"}, "Calls/s"), "CPU time", "Calls by the minute", "Median wait", "99%", "Longest", "Mean wait by the minute"],
       busiestFirst.map(statistics => functionRow(statistics, period, lastMinute)), "No call has been counted"),
     silent.length ? html("p", {class: "bad"}, `Calls that were sent through ${someNames(silent)} are missing here.`) : "");
   show("#recent", table(["Sent", "Function", "Wait", "Outcome"],
     recent.map(call => invocationRow(withSent(call), duration(call.wait_ms))), "No call has been counted"));
 }
 
+/** @param {{id: ?string, error: ?{code: string}}} call */
+const isCancelledStep = ({id, error}) => error?.code === "cancelled" && (id ?? ".step.").includes(".step.");
+
 // The shards' records outlast restarts, but a key is shown only its own. The nodes' memories add the newest, and others' codes.
 function drawFailures({invocations, unreachable_shards: unreachable}, {failed}) {
   const recorded = new Set(invocations.map(({id}) => id));
   const all = [...invocations.map(call => ({...call, sent: Date.parse(call.sent)})), ...failed.filter(({id}) => !recorded.has(id)).map(withSent)];
   show("#failed", missingShards(unreachable),
-    table(["Sent", "Function", "Outcome"], all.sort((a, b) => b.sent - a.sent).map(call => invocationRow(call)),
+    table(["Sent", "Function", "Outcome"], all.filter(call => !isCancelledStep(call)).sort((a, b) => b.sent - a.sent).map(call => invocationRow(call)),
       unreachable ? "" : "No failure is on record for this token"));
 }
 

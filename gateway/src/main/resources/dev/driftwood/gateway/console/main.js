@@ -1,6 +1,6 @@
 const REPLY_TIMEOUT_MS = 8000;
 const SHOWN_FAILURES = 20;
-const SHOWN_WORKFLOWS = 50;
+const REFUSAL_SHOWN_MS = 15_000;
 
 // The token is kept in this variable alone. Stored objects share this page's origin, and so would share its storage.
 let token = "";
@@ -16,6 +16,7 @@ function logOut(reason) {
   useToken("");
   for (const panel of document.querySelectorAll("main div[id], .stale")) panel.replaceChildren();
   $("#summary").textContent = reason;
+  $("#cancel-workflow").close();
 }
 
 function send(path, request = {}) {
@@ -67,21 +68,25 @@ function keepFresh(source, intervalMs, load, draw, onStale = () => {}) {
   };
 }
 
-let shards = 0, statistics;
+let shards = 0, refusedAt = 0, statistics;
 
 const refreshNodes = keepFresh("nodes", () => 2000, () => Promise.all([get("/v1/cluster"), get("/v1/activity")]), ([cluster, activity]) => {
   shards = cluster.shards;
   drawCluster(cluster, activity);
   drawTraffic(activity);
+  drawBuckets(activity, cluster.availability.shards === cluster.shards);
 }, () => show("#summary", html("span", {class: "bad"}, "The cluster's state is unknown, since this node does not report it. Open the console on another.")));
 
 // These ask every shard, which wakes the idle ones, so a large cluster is asked less often.
 const surveyInterval = () => Math.max(10_000, 20 * shards);
-const refreshWorkflows = keepFresh("workflows", surveyInterval, () => get(`/v1/workflows?limit=${SHOWN_WORKFLOWS}`), drawWorkflows);
+const refreshWorkflows = keepFresh("workflows", surveyInterval, () => loadWorkflows(get), loaded => {
+  drawWorkflows(loaded);
+  if (Date.now() - refusedAt > REFUSAL_SHOWN_MS) show("#workflow-refusal");
+});
 const refreshers = [
   refreshNodes,
   refreshWorkflows,
-  keepFresh("calls", () => 5000, () => get("/v1/statistics"), loaded => drawStatistics(statistics = loaded)),
+  keepFresh("calls", () => 5000, () => get("/v1/statistics"), loaded => drawStatistics(statistics = withRates(loaded, statistics))),
   keepFresh("failures", surveyInterval, () => Promise.all([get(`/v1/invocations?state=failed&limit=${SHOWN_FAILURES}`), get("/v1/statistics")]),
     ([recorded, remembered]) => drawFailures(recorded, remembered)),
   keepFresh("triggers", surveyInterval, () => get("/v1/triggers"), drawTriggers),
@@ -125,6 +130,7 @@ $("#lookup form").onsubmit = event => {
 async function changeWorkflow(path, request) {
   const refusal = await send(path, request).then(({reply, body}) => reply.ok ? "" : body.error.message, error => error.message);
   show("#workflow-refusal", refusal);
+  refusedAt = Date.now();
   refreshWorkflows();
   return !refusal;
 }
@@ -138,7 +144,22 @@ $("#workflows-panel form").onsubmit = async event => {
   const request = {method: "POST", body: body.value, headers: {"Idempotency-Key": startsId}};
   if (await changeWorkflow(`/v1/functions/${encodeURIComponent(name.value.trim())}/workflows`, request)) startsId = newWorkflowId();
 };
-$("#workflows").onclick = ({target: {dataset: {method, path}}}) => path && changeWorkflow(path, {method});
+$("#workflows").onclick = async click => {
+  const button = click.target, {method, path, id, run} = button.dataset;
+  if (!path || isSlip(click) || (method === "DELETE" && !await confirmCancel(id))) return;
+  for (const drawn of $("#workflows").querySelectorAll("button")) {
+    if (drawn.dataset.path === path) Object.assign(drawn, {disabled: true, textContent: method === "DELETE" ? "Cancelling…" : "Retrying…"});
+  }
+  await changeWorkflow(`${path}?run=${encodeURIComponent(run)}`, {method});
+};
+// The second click of a double click neither starts another workflow nor answers a question that the first has raised.
+$("#workflows-panel form").onclick = $("#cancel-workflow").onclick = click => {
+  if (click.detail > 1 && click.target.matches("button")) click.preventDefault();
+};
+$("#older-workflows button").onclick = () => {
+  workflowPages *= 2;
+  refreshWorkflows();
+};
 onhashchange = showJourney;
 $("main").addEventListener("click", ({target}) => target.hash === location.hash && showJourney());
 $("#period").onchange = () => statistics && drawStatistics(statistics);

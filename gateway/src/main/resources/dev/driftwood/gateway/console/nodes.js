@@ -43,7 +43,9 @@ function drawNode({node, now, problem}, isCompact) {
 }
 
 function drawProblems(nodes) {
-  const groups = [...Map.groupBy(nodes.filter(({problem}) => problem), ({problem}) => problem)];
+  // Those that do not answer come first, since the others' problems often follow from that.
+  const troubled = nodes.filter(({problem}) => problem).sort((a, b) => Number(Boolean(a.now)) - Number(Boolean(b.now)));
+  const groups = [...Map.groupBy(troubled, ({problem}) => problem)];
   $("#problems").hidden = !groups.length;
   $("#problem-list").replaceChildren(
     ...groups.slice(0, MAX_PROBLEMS).map(([problem, group]) =>
@@ -84,9 +86,19 @@ function drawCluster(cluster, activity) {
   drawProblems(nodes);
 }
 
-function drawTraffic({nodes, hot_objects: hot, bucket_bytes: bucketBytes}) {
+/**
+ * Only leaders count, so the last whole figures stay while some shards have none.
+ * @param {{bucket_bytes: Record<string, number>}} activity
+ * @param {boolean} isWhole
+ */
+function drawBuckets({bucket_bytes: bucketBytes}, isWhole) {
+  $("#buckets-unknown").textContent = isWhole ? "" : "Their present sizes are unknown while some shards are unavailable.";
+  if (!isWhole) return;
   const buckets = Object.entries(bucketBytes).sort(([, a], [, b]) => b - a).slice(0, MAX_BUCKETS);
   $("#buckets").replaceChildren(...buckets.flatMap(([name, bytes]) => [row(name, size(bytes)), bar(bytes / buckets[0][1])]));
+}
+
+function drawTraffic({nodes, hot_objects: hot}) {
   const total = field => nodes.reduce((sum, node) => sum + node[field], 0);
   const shipped = total("shipped_bytes"), pulled = total("pulled_bytes"), most = Math.max(shipped, pulled);
   $("#moved").replaceChildren(

@@ -9,7 +9,9 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.invocation.outside.OutsideClient;
 import dev.driftwood.invocation.wire.OutsideRequest;
 import dev.driftwood.net.transport.Address;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +105,33 @@ class FetchSenderTest {
                 .isInstanceOfSatisfying(
                         EffectAnswer.Reply.class,
                         reply -> assertThat(reply.body().toStringUtf8()).isEqualTo("********* tuna"));
+    }
+
+    @Test
+    void aSecretThatChangesWhileTheConnectionIsMadeIsSentWithItsNewValue() throws Exception {
+        var secret = new AtomicReference<>("old-value");
+        // The address is judged just before it is connected to.
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+                var http = new OutboundHttp(
+                        HOSTS, _ -> secret.getAndSet("new-value").isEmpty())) {
+            var head = threads.submit(() -> {
+                try (Socket socket = server.accept()) {
+                    var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+                    return reader.lines().takeWhile(line -> !line.isEmpty()).toList();
+                }
+            });
+            var request = OutsideRequest.newBuilder()
+                    .setMethod("GET")
+                    .setUrl("http://127.0.0.1:" + server.getLocalPort() + "/");
+            request.addHeadersBuilder().setName("Authorization").setSecret("TOKEN");
+            var _ = new FetchSender(http, _ -> Optional.ofNullable(secret.get()))
+                    .send(request.build(), List.of("TOKEN"), Optional.empty(), AMPLE, _ -> {});
+
+            assertThat(head.get())
+                    .filteredOn(line -> line.startsWith("Authorization"))
+                    .containsExactly("Authorization: new-value");
+        }
     }
 
     @Test

@@ -60,9 +60,9 @@ public final class Functions {
             throw new InvalidModuleException("a function's name is 1 to 128 letters, digits, dots, dashes and"
                     + " underscores, and starts with a letter or a digit");
         }
-        FunctionSettings settings = change.apply(FunctionSettings.of(catalog.latest(Deadline.after(CHANGE_PATIENCE))
-                .get(FUNCTIONS, name)
-                .map(Entry::value)));
+        FunctionSettings present = presentSettings(name);
+        deployer.checkReplacing(present);
+        FunctionSettings settings = change.apply(present);
         deployer.check(settings);
         Limits limits = settings.limits();
         if (limits.outputBytes() > MAX_RESULT_BYTES) {
@@ -77,7 +77,19 @@ public final class Functions {
                 .setCode(settings.applyTo(Code.newBuilder().setFunction(name).setVersion(version)))
                 .setSha256(HexFormat.of().formatHex(module.sha256().toByteArray()))
                 .build();
-        return new Deployment(services, record, change, module.wasm(), parts, deadline);
+        return new Deployment(
+                services,
+                record,
+                now -> deployer.mayReplace(now) ? change.apply(now) : now,
+                module.wasm(),
+                parts,
+                deadline);
+    }
+
+    private FunctionSettings presentSettings(String name) {
+        return FunctionSettings.of(catalog.latest(Deadline.after(CHANGE_PATIENCE))
+                .get(FUNCTIONS, name)
+                .map(Entry::value));
     }
 
     public FunctionBackups backups() {
@@ -101,6 +113,7 @@ public final class Functions {
         if (target.isEmpty()) {
             return Optional.empty();
         }
+        deployer.checkReplacing(FunctionSettings.of(Optional.of(seen.getFirst())));
         deployer.check(FunctionSettings.of(target));
         services.registry().requireReadable(target.get().getCode().getHash());
         FunctionRecord next = FunctionHistory.afterRollingBack(target.get(), seen, number);
@@ -146,9 +159,12 @@ public final class Functions {
      * Returns once no node would accept a new invocation of the name, and says whether it existed or was being deployed. Deployments of it that
      * are under way will not take over. Invocations that were accepted still end, and the code is collected after that.
      */
-    public boolean delete(String name) {
+    public boolean delete(String name, Deployer deployer) throws GrantsExceededException {
         if (!NAME.matcher(name).matches()) {
             return false;
+        }
+        if (!deployer.isOwner()) {
+            deployer.checkReplacing(presentSettings(name));
         }
         var existed = new AtomicBoolean();
         catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {

@@ -14,19 +14,19 @@ class PendingFirstDeploymentsTest {
     private final Functions functions = CatalogOnly.functionsIn(catalog);
 
     @Test
-    void aDeletionThatStopsOneHasFoundSomethingEvenIfALaterOneHasFailed() {
+    void aDeletionThatStopsOneHasFoundSomethingEvenIfALaterOneHasFailed() throws Exception {
         var _ = begin();
         PendingFirstDeployments.end(catalog, "f", begin(), MonotonicClock.SYSTEM);
 
-        assertThat(functions.delete("f")).isTrue();
-        assertThat(functions.delete("f")).isFalse();
+        assertThat(functions.delete("f", Deployer.OWNER)).isTrue();
+        assertThat(functions.delete("f", Deployer.OWNER)).isFalse();
     }
 
     @Test
-    void oneThatHasFailedLeavesNothingToDelete() {
+    void oneThatHasFailedLeavesNothingToDelete() throws Exception {
         PendingFirstDeployments.end(catalog, "f", begin(), MonotonicClock.SYSTEM);
 
-        assertThat(functions.delete("f")).isFalse();
+        assertThat(functions.delete("f", Deployer.OWNER)).isFalse();
     }
 
     private long begin() {

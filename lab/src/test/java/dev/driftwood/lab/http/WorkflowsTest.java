@@ -367,6 +367,57 @@ class WorkflowsTest {
     }
 
     @Test
+    void aDeploymentCallsNoFunctionThatItsDeployerCannotWhoeverRunsIt() {
+        NodeClient team =
+                withKey("{\"read\": [\"*\"], \"write\": [\"*\"], \"invoke\": [\"script\"], \"deploy\": [\"team-\"]}");
+        Retrying.untilOk(
+                PATIENCE, () -> team.send("PUT", "/v1/functions/team-script", BodyPublishers.ofByteArray(script)));
+        start(owner, "deputy", "team-script", Map.of("kind", "trespass"));
+
+        assertThat(awaitEnd(owner, "deputy").path("result").asText()).isEqualTo("access_denied access_denied\n");
+        assertThat(lines("other/log")).isEmpty();
+    }
+
+    @Test
+    void aKeyThatOnlyMonitorsSeesNeitherSettingsNorATriggersArguments() {
+        deploy("configured?set=partner=private", script);
+        send(
+                        owner,
+                        "PUT",
+                        "/v1/triggers/quiet",
+                        Json.compact(Map.of(
+                                "prefix",
+                                "box/quiet/",
+                                "function",
+                                "configured",
+                                "arguments",
+                                Map.of("partner", "private"),
+                                "notify",
+                                url("/private"))))
+                .orThrow();
+        NodeClient monitor = withKey("{\"monitor\": true}");
+
+        Map.of("list_functions", "/v1/functions", "list_triggers", "/v1/triggers")
+                .forEach((operation, path) -> {
+                    assertThat(api.check(operation, 200, send(monitor, "GET", path, ""))
+                                    .text())
+                            .contains("configured")
+                            .doesNotContain("private");
+                    assertThat(send(owner, "GET", path, "").text()).contains("private");
+                });
+    }
+
+    private static NodeClient withKey(String rights) {
+        return new NodeClient(
+                        owner.url(),
+                        send(owner, "POST", "/v1/keys", rights)
+                                .json()
+                                .path("token")
+                                .asText())
+                .withTimeout(PATIENCE);
+    }
+
+    @Test
     void aJobIsDoneAndItsNoticesAreSentOnlyWhenItsWorkflowsHaveEnded() {
         List<String> names = List.of("in/a", "in/b");
         names.forEach(name -> Retrying.untilOk(PATIENCE, () -> owner.put("box/" + name, "x")));

@@ -281,10 +281,11 @@ class OutsideCallsTest {
                 new NodeClient(cluster.client().url(), key.json().path("token").asText()).withTimeout(PATIENCE);
         var module = BodyPublishers.ofByteArray(evaluator);
 
-        for (String target : List.of("ask", "another?secret=TOKEN", "another?fetch=" + origin)) {
+        for (String target : List.of("ask", "ask?fetch=&secret=", "another?secret=TOKEN", "another?fetch=" + origin)) {
             assertThat(deployer.send("PUT", "/v1/functions/" + target, module).status())
                     .isEqualTo(403);
         }
+        assertThat(deployer.send("DELETE", "/v1/functions/ask").status()).isEqualTo(403);
         assertThat(deployer.send("PUT", "/v1/secrets/TOKEN", BodyPublishers.ofString("x"))
                         .status())
                 .isEqualTo(403);

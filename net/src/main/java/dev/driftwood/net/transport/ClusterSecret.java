@@ -22,11 +22,17 @@ public final class ClusterSecret {
     private final SecretKeySpec key;
 
     public ClusterSecret(String text) {
+        var _ = requireLongEnough(text);
+        this.key = new SecretKeySpec(text.getBytes(UTF_8), ALGORITHM);
+    }
+
+    /** The one rule for every secret that an operator chooses. */
+    public static String requireLongEnough(String text) {
         if (text.length() < MIN_LENGTH) {
             throw new IllegalArgumentException(
                     "a secret has at least " + MIN_LENGTH + " characters. Make one with: openssl rand -hex 32");
         }
-        this.key = new SecretKeySpec(text.getBytes(UTF_8), ALGORITHM);
+        return text;
     }
 
     /** 32 secret bytes that follow from the input. Those of one purpose say nothing about another's, or about a handshake. */

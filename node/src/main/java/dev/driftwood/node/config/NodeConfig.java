@@ -24,7 +24,6 @@ import dev.driftwood.replication.witness.Witnesses;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
-import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -180,9 +179,9 @@ public record NodeConfig(
         Address listen = file.optional(Setting.HTTP_LISTEN, Address::parse)
                 .orElse(new Address(peerAddress.host(), DEFAULT_HTTP_PORT));
         var credentials = new Credentials(
-                file.required(Setting.TOKEN, SettingParsers::headerText),
+                file.required(Setting.TOKEN, text -> ClusterSecret.requireLongEnough(SettingParsers.headerText(text))),
                 file.required(Setting.ACCESS_KEY, SettingParsers::headerText),
-                file.required(Setting.SECRET_KEY, identity()),
+                file.required(Setting.SECRET_KEY, ClusterSecret::requireLongEnough),
                 previousSecret(file));
         List<String> domains = file.optional(Setting.HTTP_DOMAINS, SettingParsers.listOf(SettingParsers::domain))
                 .orElse(List.of());
@@ -201,23 +200,19 @@ public record NodeConfig(
                         Setting.RENDITIONS_MAX_AGE,
                         text -> text.equals("0") ? Duration.ZERO : SettingParsers.duration(text)),
                 ImgproxyConfig.from(file),
-                hosts(file, Setting.NOTIFY_HOSTS, AllowedHosts.PRIVATE),
-                hosts(
-                        file,
-                        Setting.FETCH_HOSTS,
-                        file.optional(Setting.FETCH_NETWORKS, SettingParsers.listOf(AllowedHosts::parseRange))
-                                .orElse(List.of())),
+                hosts(file, Setting.NOTIFY_HOSTS),
+                hosts(file, Setting.FETCH_HOSTS),
                 memory.bytesFor(MemoryShare.BODIES),
                 memory.bytesFor(MemoryShare.CONNECTIONS));
     }
 
-    private static AllowedHosts hosts(ConfigFile file, Setting list, List<IpSubnetFilterRule> ranges)
-            throws BadConfiguration {
+    private static AllowedHosts hosts(ConfigFile file, Setting list) throws BadConfiguration {
         return new AllowedHosts(
                 list.key,
                 file.optional(list, SettingParsers.listOf(AllowedHosts::parseEntry))
                         .orElse(List.of()),
-                ranges);
+                file.optional(Setting.FETCH_NETWORKS, SettingParsers.listOf(AllowedHosts::parseRange))
+                        .orElse(List.of()));
     }
 
     private static Optional<Credentials.Previous> previousSecret(ConfigFile file) throws BadConfiguration {

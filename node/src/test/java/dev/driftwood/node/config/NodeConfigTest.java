@@ -30,10 +30,12 @@ class NodeConfigTest {
             cluster.seeds = 10.0.0.1:7401, [fd00::2]:7401
             cluster.secret = hush-hush-hush-hush
             tls.plaintext = peers, clients
-            auth.token = hush-token
+            auth.token = hush-hush-hush-token
             auth.access_key = access
-            auth.secret_key = hush-key
+            auth.secret_key = hush-hush-hush-key
             """;
+
+    private static final String PADDING = "0".repeat(16);
 
     @TempDir
     Path dir;
@@ -129,23 +131,23 @@ class NodeConfigTest {
 
     @Test
     void aSecretMayLiveInAFileOfItsOwn() throws Exception {
-        Files.writeString(dir.resolve("token"), "from-a-file\n");
+        Files.writeString(dir.resolve("token"), "a-token-from-a-file\n");
 
-        NodeConfig config = read(LEAST.replace("auth.token = hush-token", "auth.token_file = token"));
+        NodeConfig config = read(LEAST.replace("auth.token = hush-hush-hush-token", "auth.token_file = token"));
 
-        assertThat(config.gateway().credentials().token()).isEqualTo("from-a-file");
+        assertThat(config.gateway().credentials().token()).isEqualTo("a-token-from-a-file");
     }
 
     @Test
     void filesAreReadAsEditorsSaveThem() throws Exception {
-        Files.writeString(dir.resolve("token"), "\uFEFFfrom-a-file \r\n");
-        String text = LEAST.replace("auth.token = hush-token", "auth.token_file = token")
+        Files.writeString(dir.resolve("token"), "\uFEFFa-token-from-a-file \r\n");
+        String text = LEAST.replace("auth.token = hush-hush-hush-token", "auth.token_file = token")
                 .replace("7401, ", "7401, \\\n    ")
                 .replace("= data", "= \\\"a\\#b \\# c\\\\d\\\"");
 
         NodeConfig config = readAsIs("\uFEFF# A comment\\\n" + text.replace("\n", "\r\n") + "name = s0");
 
-        assertThat(config.gateway().credentials().token()).isEqualTo("from-a-file");
+        assertThat(config.gateway().credentials().token()).isEqualTo("a-token-from-a-file");
         assertThat(config.membership().seeds()).hasSize(2);
         assertThat(config.dataDir()).isEqualTo(dir.resolve("\"a#b # c\\d\""));
     }
@@ -213,7 +215,7 @@ class NodeConfigTest {
     void aVariableIsNoSecretWhereverItIsGiven(String variable) throws Exception {
         Files.writeString(dir.resolve("token"), variable);
         for (String line : List.of("auth.token = " + variable, "auth.token_file = token")) {
-            assertThatThrownBy(() -> readAsIs(LEAST.replace("auth.token = hush-token", line)))
+            assertThatThrownBy(() -> readAsIs(LEAST.replace("auth.token = hush-hush-hush-token", line)))
                     .hasMessageContaining("not expanded");
         }
         Path file = Files.writeString(dir.resolve("node.properties"), LEAST);
@@ -234,6 +236,22 @@ class NodeConfigTest {
         assertThat(tokenOf(secret)).isEqualTo(secret);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hush-hush-hush-token", "hush-hush-hush-key"})
+    void aSecretThatIsEasilyGuessedIsRefused(String secret) {
+        assertThatThrownBy(() -> read(LEAST.replace(secret, "changeme")))
+                .hasMessageContaining("at least 16 characters");
+    }
+
+    @Test
+    void aReceiversNameMayResolveOnlyToThePrivateRangesThatAreListed() throws Exception {
+        assertThat(read(LEAST + "notify.hosts = app.example.com")
+                        .gateway()
+                        .noticeHosts()
+                        .ranges())
+                .isEmpty();
+    }
+
     @Test
     void imgproxysSecretsMayBeLists() throws Exception {
         assertThat(read(LEAST + "imgproxy.key = 01, 02\nimgproxy.salt = 03,04")
@@ -244,10 +262,11 @@ class NodeConfigTest {
     }
 
     private String tokenOf(String written) throws IOException, BadConfiguration {
-        return readAsIs(LEAST.replace("hush-token", written))
+        return readAsIs(LEAST.replace("hush-hush-hush-token", PADDING + written))
                 .gateway()
                 .credentials()
-                .token();
+                .token()
+                .substring(PADDING.length());
     }
 
     @ParameterizedTest
@@ -271,7 +290,8 @@ class NodeConfigTest {
     void soIsATokensFileThatHoldsMoreThanTheToken(String contents) throws Exception {
         Files.writeString(dir.resolve("token"), contents);
 
-        assertThatThrownBy(() -> readAsIs(LEAST.replace("auth.token = hush-token", "auth.token_file = token")))
+        assertThatThrownBy(
+                        () -> readAsIs(LEAST.replace("auth.token = hush-hush-hush-token", "auth.token_file = token")))
                 .hasMessageContainingAll("line 7: ", "auth.token")
                 .hasMessageNotContaining("hush");
     }
