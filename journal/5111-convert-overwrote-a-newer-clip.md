@@ -12,7 +12,7 @@ The step that joins the parts never looked at the source, so the rule on outputs
 
 ## Fix
 
-That step requires the planned version. It thereby has the source as an input, so it is also held back if a later conversion commits first.
+That step requires the planned version. It thereby has the source as an input, so it is also held back if a later conversion commits first. Other workflows [carry their inputs](5131-a-slow-workflow-replaced-a-newer-output.md).
 
 ## Test
 

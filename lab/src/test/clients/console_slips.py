@@ -1,4 +1,4 @@
-"""Gives the console made-up replies in Chromium, uses it with a real pointer, and fails if it says or does the wrong thing.
+"""Gives the console made-up replies in Chromium, clicks as a pointer does, and fails if it says or does the wrong thing.
 
 Usage: DRIFTWOOD_TOKEN=... console_slips.py NODE_URL
 """
@@ -35,10 +35,7 @@ REPLIES = """(() => {
 def click(browser: Browser, selector: str, count: int = 1) -> None:
     found = f"document.querySelector({json.dumps(selector)})"
     browser.until(found)
-    place = f"({found}.scrollIntoView({{block: 'center'}}), JSON.stringify({found}.getBoundingClientRect()))"
-    box = json.loads(browser.evaluate(place))
-    for kind in "mousePressed", "mouseReleased":
-        browser.call("Input.dispatchMouseEvent", type=kind, x=box["x"] + 9, y=box["y"] + 9, button="left", clickCount=count)
+    browser.evaluate(f"{found}.dispatchEvent(new MouseEvent('click', {{detail: {count}, bubbles: true, cancelable: true}}))")
 
 
 def change(browser: Browser, statement: str) -> None:

@@ -108,6 +108,10 @@ public final class Overlay {
         return drafts.containsKey(key);
     }
 
+    public boolean hasDeleted(String key) {
+        return draftOf(key).isDeleted();
+    }
+
     public boolean hasWrittenWithin(Effect.List list) {
         String prefix = MergedListing.prefixOf(list);
         return !list.asksOnlyForItsBucket() && drafts.keySet().stream().anyMatch(key -> key.startsWith(prefix));

@@ -174,6 +174,7 @@ record S3StoreAdapter(
                     case NO_SUCH_BUCKET -> noSuchBucket(name.bucket());
                     case TOO_LARGE -> tooLarge();
                     case OBJECT_DELETED -> noSuchKey(name);
+                    case OVERTAKEN -> Preconditions.failed();
                 };
             case WriteResult.Barred _ -> throw MultipartStaging.noSuchUpload();
             case WriteResult.Forgotten _ ->

@@ -525,12 +525,17 @@ public final class Attempt implements CommittingAttempt {
         ownEnding = fields;
     }
 
+    /** Adds more fields to the ending. */
+    public void endAlsoWith(Ending fields) {
+        ownEnding = ownEnding.toBuilder().mergeFrom(fields).build();
+    }
+
     public List<Change> ownChanges() {
         return ownChanges;
     }
 
     /** The event that has led to it, if any has. */
-    Origin origin() {
+    public Origin origin() {
         return request.hasOrigin() ? request.getOrigin() : request.getStep().getOrigin();
     }
 

@@ -28,11 +28,13 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
         attempt.turns()
                 .takeForCommit(SourceNotDeletedCheck.of(attempt, commits).addTo(withRivalsFirst(commits)), store);
-        CommitOutcome decision =
+        boolean needsItsShards =
                 commits.stream().anyMatch(commit -> commit.content().isPresent())
-                                && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
-                        ? write(attempt, outcome, commits)
-                        : endWithoutWriting(attempt, outcome, commits);
+                        || (outcome instanceof Outcome.Succeeded
+                                && SourceNotDeletedCheck.of(attempt, commits).version() != 0);
+        CommitOutcome decision = needsItsShards && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
+                ? write(attempt, outcome, commits)
+                : endWithoutWriting(attempt, outcome, commits);
         if (decision instanceof CommitOutcome.Conflict(var name)) {
             attempt.turns().noteLost(name.toString(), commits);
         }

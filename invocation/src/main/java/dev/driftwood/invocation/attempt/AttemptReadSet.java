@@ -9,6 +9,7 @@ import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.EarlierOutputs;
+import dev.driftwood.invocation.wire.WorkflowInput;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.commit.TransactionReadSet;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -53,6 +55,14 @@ record AttemptReadSet(Attempt attempt, List<KeyCommit> commits, StoreEffects sto
         return byName(
                 reads().sightings().stream().filter(Sighting::hasLatest),
                 seen -> seen.getLatest().getVersion());
+    }
+
+    @Override
+    public Map<ObjectName, Long> fromEarlierSteps() {
+        return attempt.request().getStep().getInputsList().stream()
+                .filter(input -> attempt.overlay().lastFound(input.getObject()).isEmpty()
+                        && !attempt.overlay().hasWritten(input.getObject()))
+                .collect(Collectors.toMap(input -> ObjectName.parse(input.getObject()), WorkflowInput::getVersion));
     }
 
     @Override

@@ -33,7 +33,8 @@ record SourceNotDeletedCheck(String object, long version) {
                                 .lastFound(origin.getObject())
                                 .filter(EffectAnswer.Missing.class::isInstance)
                                 .isPresent());
-        return writes.isEmpty() || cleansUp
+        boolean commitsNothing = writes.isEmpty() && attempt.outside().getAfterCommitCount() == 0;
+        return commitsNothing || cleansUp
                 ? NONE
                 : new SourceNotDeletedCheck(origin.getObject(), versionUsedBy(attempt));
     }

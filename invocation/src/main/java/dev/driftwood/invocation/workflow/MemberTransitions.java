@@ -4,9 +4,11 @@ import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Workflow;
+import dev.driftwood.invocation.wire.WorkflowInput;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowMember.Phase;
 import dev.driftwood.invocation.wire.WorkflowWait;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -118,7 +120,9 @@ record MemberTransitions(WorkflowTableEditor rows, Workflow.Builder workflow, Co
             parent.setResultsSize(
                     parent.getResultsSize() + ending.getResultBytes().size());
             child.setReport(fitsItsReports(parent) ? ChildResultsCodec.ofResult(ending.getResult()) : "");
-            child.clearArguments().clearCode();
+            List<WorkflowInput> learnt = WorkflowInputs.merge(parent.getInputsOfChildrenList(), child.getInputsList());
+            parent.clearInputsOfChildren().addAllInputsOfChildren(learnt);
+            child.clearArguments().clearCode().clearInputs();
         }
         rows.save(child);
         workflow.setChildrenEnded(workflow.getChildrenEnded() + 1);

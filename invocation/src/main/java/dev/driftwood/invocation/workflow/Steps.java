@@ -63,8 +63,11 @@ public final class Steps {
     static Request requestOf(WorkflowTable rows, Workflow workflow, WorkflowMember member) {
         Request start = workflow.getRequest();
         WorkflowStep.Builder step = next(workflow, member).toBuilder();
+        step.addAllInputs(WorkflowInputs.ofNextStep(rows, member));
         if (start.hasOrigin()) {
-            step.setOrigin(start.getOrigin());
+            // The writes for a deletion's event need no object.
+            step.setOrigin(start.getOrigin().toBuilder()
+                    .setIsDelete(start.getOrigin().getIsDelete() || workflow.getHasDeletedItsObject()));
         }
         return Request.newBuilder()
                 .setId(idOf(step.build()))

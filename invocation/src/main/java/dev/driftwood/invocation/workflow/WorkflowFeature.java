@@ -101,13 +101,21 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
     public void ended(Attempt attempt, Outcome outcome) throws PermanentFailureException {
         inner.ended(attempt, outcome);
         WorkflowStep step = attempt.request().getStep();
-        if (step.getCheckpoints() > 0
-                && outcome instanceof Outcome.Succeeded
-                && attempt.ownChanges().isEmpty()) {
+        if (!attempt.request().hasStep() || !(outcome instanceof Outcome.Succeeded)) {
+            return;
+        }
+        if (step.getCheckpoints() > 0 && attempt.ownChanges().isEmpty()) {
             attempt.commitAlso(
                     new Change(Steps.stateOf(step), Optional.empty(), new KeyEdit.Delete(), 0),
                     Ending.getDefaultInstance());
         }
+        String object = attempt.origin().getObject();
+        attempt.endAlsoWith(Ending.newBuilder()
+                .addAllStepInputs(WorkflowInputs.after(step, attempt.overlay()))
+                .setStepDeletedItsObject(attempt.overlay().hasDeleted(object)
+                        && store.open(ObjectName.parse(object), StoreEffects.patience(0))
+                                .isPresent())
+                .build());
     }
 
     /** A rendition whose source has gone can never be made again, and trying that would only use up the step's time. */

@@ -79,6 +79,10 @@ final class WorkflowLedger extends WorkflowRules {
         WorkflowMember.Builder member = endTurn(member(step.getMember()));
         StepEnd end = StepEnd.of(ending);
         count(member, end, unfinished);
+        if (!(end instanceof StepEnd.Failed)) {
+            member.clearInputs().clearInputsOfChildren().addAllInputs(ending.getStepInputsList());
+            workflow.setHasDeletedItsObject(workflow.getHasDeletedItsObject() || ending.getStepDeletedItsObject());
+        }
         Ending.Builder outcome = Ending.newBuilder().setLog(ending.getLog());
         if (isRepeated(member, end) && !workflow.getHasLostWrites()) {
             members.sleep(member, now + pauseMillis(member), pauseMillis(member));

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies are held to the OpenAPI file. */
 class WorkflowsTest {
@@ -93,6 +94,22 @@ class WorkflowsTest {
                 driftwood.fetch(`${name}/during`);
                 if (!driftwood.stat(log)) driftwood.fail("not_yet");
                 driftwood.fetch(`${name}/after`, { method: "POST", body: "last", afterCommit: true });
+              },
+              copy() {
+                const source = `${log}.source`;
+                const text = depth ? driftwood.call("", { kind: "show", name: source }).trim() : driftwood.readText(source);
+                while (name && !driftwood.stat(name)) driftwood.sleep(100);
+                driftwood.write(log, text);
+              },
+              show: () => console.log(driftwood.readText(name)),
+              mover() {
+                driftwood.delete(name);
+                driftwood.checkpoint();
+                note("moved");
+              },
+              announcer() {
+                driftwood.fetch(`${log}/delete/${name}`);
+                driftwood.fetch(`${log}/announced`, { method: "POST", afterCommit: true });
               },
               never: () => (driftwood.checkpoint(), driftwood.fail("never")),
               deep: () => driftwood.call("", { kind }),
@@ -170,6 +187,10 @@ class WorkflowsTest {
                         exchange.getRequestURI().getPath(),
                         String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
                         new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+                if (exchange.getRequestURI().getPath().startsWith("/delete/")) {
+                    send(owner, "DELETE", exchange.getRequestURI().getPath().substring("/delete".length()), "")
+                            .orThrow();
+                }
                 exchange.sendResponseHeaders(204, -1);
             }
         });
@@ -415,6 +436,82 @@ class WorkflowsTest {
                                 .path("token")
                                 .asText())
                 .withTimeout(PATIENCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSlowWorkflowReplacesNoOutputThatIsFromALaterVersionOfWhatItOrItsChildRead(int depth) {
+        String output = "box/copy" + depth;
+        send(owner, "PUT", "/" + output + ".source", "old").orThrow();
+        start(
+                owner,
+                "slow" + depth,
+                "script",
+                Map.of("kind", "copy", "log", output, "depth", depth, "name", output + ".go"));
+        await().atMost(PATIENCE)
+                .until(() -> send(owner, "GET", "/v1/workflows/slow" + depth, "")
+                                .json()
+                                .path("steps")
+                                .asInt()
+                        > 1);
+        send(owner, "PUT", "/" + output + ".source", "new").orThrow();
+        start(owner, "quick" + depth, "script", Map.of("kind", "copy", "log", output, "depth", depth));
+        assertThat(awaitEnd(owner, "quick" + depth).path("state").asText()).isEqualTo("succeeded");
+        send(owner, "PUT", "/" + output + ".go", "").orThrow();
+
+        assertThat(awaitEnd(owner, "slow" + depth).at("/error/code").asText()).isEqualTo("write_rejected");
+        assertThat(lines(output)).containsExactly("new");
+    }
+
+    @Test
+    void aTriggersWorkflowGoesOnAfterDeletingItsOwnObject() {
+        Map<String, Object> arguments = Map.of("kind", "mover", "name", "{object}", "log", "box/moved");
+        send(
+                        owner,
+                        "PUT",
+                        "/v1/triggers/mover",
+                        Json.compact(Map.of(
+                                "prefix",
+                                "box/inbox/",
+                                "function",
+                                "script",
+                                "workflow",
+                                true,
+                                "arguments",
+                                arguments)))
+                .orThrow();
+        send(owner, "PUT", "/box/inbox/a", "x").orThrow();
+
+        await().atMost(PATIENCE).until(() -> lines("box/moved").equals(List.of("moved")));
+    }
+
+    @Test
+    void aTriggersCallSendsNothingAfterItsCommitIfItsObjectHasBeenDeleted() {
+        deploy("announcer?fetch=" + url(""), script);
+        Map<String, Object> arguments = Map.of("kind", "announcer", "name", "{object}", "log", url(""));
+        send(
+                        owner,
+                        "PUT",
+                        "/v1/triggers/announcer",
+                        Json.compact(Map.of(
+                                "prefix",
+                                "box/news/",
+                                "function",
+                                "announcer",
+                                "notify",
+                                url("/news"),
+                                "arguments",
+                                arguments)))
+                .orThrow();
+        send(owner, "PUT", "/box/news/a", "x").orThrow();
+
+        assertThat(await().atMost(PATIENCE)
+                        .until(() -> notices("/news"), posted -> !posted.isEmpty())
+                        .getFirst()
+                        .at("/error/code")
+                        .asText())
+                .isEqualTo("object_deleted");
+        assertThat(postsTo("/announced")).isEmpty();
     }
 
     @Test

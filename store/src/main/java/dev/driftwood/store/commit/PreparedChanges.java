@@ -295,9 +295,17 @@ public final class PreparedChanges {
     }
 
     private Optional<CommitResult> checkInputs(List<Reply> suspects, Deadline deadline) {
-        Optional<ObjectName> changed = suspects.isEmpty()
-                ? Optional.empty()
-                : inputs.findChangedFor(suspects.getFirst().change().name(), deadline);
+        Optional<Reply> overtaken = suspects.stream()
+                .filter(reply -> inputs.isOvertaken(reply.answer(), deadline))
+                .findFirst();
+        if (overtaken.isPresent()) {
+            return Optional.of(
+                    new CommitResult.Rejected(overtaken.get().change().name(), WriteResult.Reason.OVERTAKEN));
+        }
+        Optional<ObjectName> changed = suspects.stream()
+                .filter(reply -> !inputs.wasFoundBeforeReading(reply.change().name(), reply.answer()))
+                .findFirst()
+                .flatMap(reply -> inputs.findChangedFor(reply.change().name(), deadline));
         if (changed.isEmpty()) {
             suspects.forEach(reply -> reply.change()
                     .write()

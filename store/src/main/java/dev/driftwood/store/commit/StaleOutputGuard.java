@@ -3,8 +3,10 @@ package dev.driftwood.store.commit;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.OutputProvenance;
+import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.MadeFrom;
 import dev.driftwood.store.wire.Write;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import java.util.Optional;
 final class StaleOutputGuard {
     private final TransactionReadSet inputs;
     private final Map<ObjectName, KeyStamp> stamps;
+    private final Map<ObjectName, Long> earlier;
     private final MadeFrom wire;
     private final StagedRowResolver rows;
     private final ShardPort shards;
@@ -29,19 +32,22 @@ final class StaleOutputGuard {
         this.shards = shards;
         this.inputs = set.inputs();
         this.stamps = inputs.oldest();
-        this.wire = inputs.hasOthers() || stamps.size() > OutputProvenance.MAX_LISTED
-                ? MadeFrom.newBuilder().setIsUnlisted(true).build()
-                : encode(stamps, inputs.newest());
+        this.earlier = inputs.fromEarlierSteps();
+        this.wire = inputs.hasOthers() || stamps.size() + earlier.size() > OutputProvenance.MAX_LISTED
+                ? encode(Map.of(), Map.of()).setIsUnlisted(true).build()
+                : encode(stamps, inputs.newest()).build();
     }
 
     /** A write is judged by the oldest state that it may be made from, and remembered by the newest. */
-    private static MadeFrom encode(Map<ObjectName, KeyStamp> oldest, Map<ObjectName, Long> newest) {
+    private MadeFrom.Builder encode(Map<ObjectName, KeyStamp> listed, Map<ObjectName, Long> newest) {
+        Map<ObjectName, Long> oldest = new LinkedHashMap<>(earlier);
+        listed.forEach((name, stamp) -> oldest.put(name, stamp.version()));
         MadeFrom.Builder wire = MadeFrom.newBuilder();
-        oldest.forEach((name, stamp) -> wire.addKeyHashes(name.hash().value()).addVersions(stamp.version()));
+        oldest.forEach((name, version) -> wire.addKeyHashes(name.hash().value()).addVersions(version));
         if (!newest.isEmpty()) {
-            oldest.forEach((name, stamp) -> wire.addNewestVersions(newest.getOrDefault(name, stamp.version())));
+            oldest.forEach((name, version) -> wire.addNewestVersions(newest.getOrDefault(name, version)));
         }
-        return wire.build();
+        return wire;
     }
 
     TransactionReadSet asRead() {
@@ -50,11 +56,26 @@ final class StaleOutputGuard {
 
     /** An append replaces nothing, and the system's own objects have no rival writers. */
     void noteIn(ObjectName output, Write.Builder write) {
-        if ((wire.getIsUnlisted() || !stamps.isEmpty())
+        if ((wire.getIsUnlisted() || wire.getKeyHashesCount() > 0)
                 && !output.bucket().equals(ObjectName.SYSTEM_BUCKET)
                 && (write.hasPut() || write.hasDelete())) {
-            write.setMadeFrom(wire.toBuilder().setClearedThrough(inputs.versionBeforeReading(output)));
+            // What an earlier step found is older than any look at the output, so the shard has to compare it.
+            write.setMadeFrom(
+                    wire.toBuilder().setClearedThrough(earlier.isEmpty() ? inputs.versionBeforeReading(output) : 0));
         }
+    }
+
+    /** Whether the output is from a later version of what an earlier step found, which no second run could mend. */
+    boolean isOvertaken(Applied refusal, Deadline deadline) {
+        return earlier.entrySet().stream()
+                .filter(input -> refusal.getLaterInputsList()
+                        .contains(input.getKey().hash().value()))
+                .anyMatch(input ->
+                        KeyStamp.of(rows.look(input.getKey(), deadline)).version() != input.getValue());
+    }
+
+    boolean wasFoundBeforeReading(ObjectName output, Applied refusal) {
+        return refusal.getMayBeOlderThan() <= inputs.versionBeforeReading(output);
     }
 
     /** Returns an input that has changed, or the output if that input has no name. */

@@ -13,6 +13,11 @@ public interface TransactionReadSet {
         return Map.of();
     }
 
+    /** The versions of further keys, which it found too long ago to be run again for them. */
+    default Map<ObjectName, Long> fromEarlierSteps() {
+        return Map.of();
+    }
+
     /** Whether it has read more than those keys, as by a listing. */
     default boolean hasOthers() {
         return false;

@@ -33,7 +33,9 @@ public sealed interface WriteResult {
     enum Reason {
         NO_SUCH_BUCKET("the bucket does not exist"),
         TOO_LARGE("the object would be larger than 5 GiB"),
-        OBJECT_DELETED("the object has been deleted");
+        OBJECT_DELETED("the object has been deleted"),
+        /** A commit finds this, and no shard does. */
+        OVERTAKEN("it has been made from a later version of an object that this workflow read before a checkpoint");
 
         private final String message;
 

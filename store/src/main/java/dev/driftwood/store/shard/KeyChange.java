@@ -9,6 +9,7 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
+import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Expiry;
@@ -118,12 +119,14 @@ final class KeyChange {
                 && (write.getVersion() == 0 || write.getVersion() >= last.nextNumber(shard.era()));
     }
 
-    /** The number of the last version, if that or an earlier one may have been made from later inputs than this write. */
-    Optional<Long> newerOutput() {
+    /** A refusal with the number of the last version, if that or an earlier one may have been made from later inputs than this write. */
+    Optional<Applied.Builder> newerOutput() {
         return write.hasMadeFrom()
                         && write.getOverrides() != last.lastNumber()
                         && new OutputProvenance(last.previous()).mayBeNewerThan(write.getMadeFrom())
-                ? Optional.of(last.lastNumber())
+                ? Optional.of(Applied.newBuilder()
+                        .setMayBeOlderThan(last.lastNumber())
+                        .addAllLaterInputs(new OutputProvenance(last.previous()).laterInputsThan(write.getMadeFrom())))
                 : Optional.empty();
     }
 

@@ -39,10 +39,20 @@ public final class OutputProvenance {
         } else if (write.getIsUnlisted()) {
             return uses.values().stream().anyMatch(use -> use.output() > cleared);
         }
-        return IntStream.range(0, write.getKeyHashesCount()).anyMatch(i -> {
-            Use use = uses.get(write.getKeyHashes(i));
-            return use != null && use.output() > cleared && use.version() > write.getVersions(i);
-        });
+        return !laterInputsThan(write).isEmpty();
+    }
+
+    /** The hashes of the write's inputs of which some version was made from a later state. */
+    List<Long> laterInputsThan(MadeFrom write) {
+        return IntStream.range(0, write.getKeyHashesCount())
+                .filter(i -> {
+                    Use use = uses.get(write.getKeyHashes(i));
+                    return use != null
+                            && use.output() > write.getClearedThrough()
+                            && use.version() > write.getVersions(i);
+                })
+                .mapToObj(write::getKeyHashes)
+                .toList();
     }
 
     /** Gives the next version this history, with the inputs of the write that makes it. That write has been judged already. */

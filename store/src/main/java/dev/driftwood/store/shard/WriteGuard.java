@@ -35,8 +35,7 @@ final class WriteGuard {
                         shard.rows().on(write.getNameBytes()),
                         shard.table().isCommandFromV40OrEarlier())
                 .map(rows -> Applied.newBuilder().setBlockedBy(rows))
-                .or(() ->
-                        change.newerOutput().map(number -> Applied.newBuilder().setMayBeOlderThan(number)));
+                .or(change::newerOutput);
     }
 
     /** For a command other than a write that was decided from this state of the catalog. */

@@ -33,6 +33,7 @@ public final class WriteResultCodec {
                                     case NO_SUCH_BUCKET -> Kind.NO_SUCH_BUCKET;
                                     case TOO_LARGE -> Kind.TOO_LARGE;
                                     case OBJECT_DELETED -> Kind.OBJECT_DELETED;
+                                    case OVERTAKEN -> throw new IllegalArgumentException("no shard gives this reason");
                                 });
                     case WriteResult.Barred _ -> wire.setKind(Kind.BARRED);
                     case WriteResult.Forgotten _ -> wire.setKind(Kind.FORGOTTEN);
