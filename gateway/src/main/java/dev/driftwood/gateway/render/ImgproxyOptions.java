@@ -47,7 +47,12 @@ final class ImgproxyOptions {
             """);
 
     /** The options that begin with these values are one thing in several parts, and so replace all of an earlier one. */
-    private static final Set<String> INDIVISIBLE = Set.of("background", "padding.top", "filename");
+    private static final Set<String> INDIVISIBLE = Set.of("background", "filename");
+
+    /** As in CSS, these values also set others, which the arguments after them may set again. */
+    private static final Map<String, List<String>> ALSO_SET = Map.of(
+            "padding.top", List.of("padding.right", "padding.bottom", "padding.left"),
+            "padding.right", List.of("padding.left"));
 
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d{1,15}\\.?\\d{0,20}|\\.\\d{1,20})([eE]-\\d{1,2})?");
 
@@ -122,6 +127,9 @@ final class ImgproxyOptions {
         for (int i = 0; i < arguments.size(); i++) {
             if (!arguments.get(i).isEmpty()) {
                 values.put(names.get(i), arguments.get(i));
+                for (String other : ALSO_SET.getOrDefault(names.get(i), List.of())) {
+                    values.put(other, arguments.get(i));
+                }
             }
         }
     }

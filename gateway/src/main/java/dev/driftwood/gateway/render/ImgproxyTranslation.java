@@ -98,12 +98,11 @@ final class ImgproxyTranslation {
         if (options.isTrue("extend")) {
             place(arguments.putObject("extend"), "extend");
         }
-        // As in CSS, a side that is left out is like the opposite one, or else like the top.
-        BigDecimal top = options.number("padding.top");
-        BigDecimal right = options.has("padding.right") ? options.number("padding.right") : top;
-        BigDecimal bottom = options.has("padding.bottom") ? options.number("padding.bottom") : top;
-        BigDecimal left = options.has("padding.left") ? options.number("padding.left") : right;
-        List<BigDecimal> sides = List.of(left, top, right, bottom);
+        List<BigDecimal> sides = List.of(
+                options.number("padding.left"),
+                options.number("padding.top"),
+                options.number("padding.right"),
+                options.number("padding.bottom"));
         if (sides.stream().anyMatch(side -> side.signum() != 0)) {
             sides.forEach(arguments.putArray("padding")::add);
         }

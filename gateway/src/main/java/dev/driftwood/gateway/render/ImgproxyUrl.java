@@ -140,8 +140,10 @@ public record ImgproxyUrl(List<String> options, String source, OptionalLong vers
                         "The source is not an object that imgproxy.sources names, as s3://BUCKET/KEY is by default."
                                 + " Nothing is fetched from elsewhere."));
         String rest = url.substring(start.length());
-        return settings.sources().get(start)
+        String object = settings.sources().get(start)
                 + (url.startsWith("http://") || url.startsWith("https://") ? keyAt(rest) : rest);
+        // imgproxy drops the slashes with which a key in a bucket begins.
+        return url.matches("(?s)s3://[^/]+//.*") ? object.replaceFirst("/+", "/") : object;
     }
 
     /** As a web server would read the path. imgproxy takes the keys in other URLs, such as S3's, as they stand. */

@@ -40,7 +40,8 @@ class ImgproxySettingsTest {
     @CsvSource({
         "https://cdn.example/photos/my%20cat.jpg?v=2, photos/my cat.jpg",
         "https://cdn.example/photos/%C3%A9té+1.jpg#top, photos/été+1.jpg",
-        "s3://photos/100%20#1.jpg, photos/100%20#1.jpg"
+        "s3://photos/100%20#1.jpg, photos/100%20#1.jpg",
+        "s3://photos//pets//cat.jpg, photos/pets//cat.jpg"
     })
     void onlyAWebSourceIsUnescaped(String url, String object) throws RequestFailure {
         var settings = new ImgproxySettings(
@@ -54,6 +55,15 @@ class ImgproxySettingsTest {
         var options = new ImgproxyOptions(Map.of("default", "s:10:20/f:auto/pd:1:2"), List.of("rs::30", "pd:0"));
         assertThat(ImgproxyTranslation.of(options, "photos/cat.png", Optional.empty()))
                 .hasToString("{\"width\":30,\"height\":20,\"format\":\"auto\"}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pd:20/pd::5, '[5,20,5,20]'", "pd:1:2:3:4/pd:::9, '[4,1,2,9]'", "pd:1:2:3:4/pd:7, '[7,7,7,7]'"})
+    void anEmptySideOfAPaddingKeepsItsEarlierValue(String path, String sides) throws RequestFailure {
+        var options = new ImgproxyOptions(Map.of(), List.of(path.split("/", -1)));
+        assertThat(ImgproxyTranslation.of(options, "photos/cat.png", Optional.empty())
+                        .path("padding"))
+                .hasToString(sides);
     }
 
     @Test
