@@ -14,6 +14,6 @@ Outside tests of origins and of backups found it. `undelete` restored 0 of 20 su
 | `undelete` removes the row, and the origin answers again | That ends with the following, and gives no versions |
 | A versioned write never waits | Each new key would seem to have had a predecessor |
 
-An object that the origin does not give in two passes is left, since writing its key is the remedy for such an object. The record then has the date up to which `undelete` must exit with 1. A removal and the upgrade from V51 set it too.
+An object that the origin refuses, or gives only damaged, is left, since writing its key is the remedy for such an object. The record then has the date up to which `undelete` must exit with 1. A removal and the upgrade from V51 set it too.
 
 **Shown by** `DisplacedObjectsTest` and `MovingFromMinioTest`. **Cost.** With versioning, a key's first write asks the origin, and waits up to 2 s. `copy_rest` downloads what was deleted in the last day.

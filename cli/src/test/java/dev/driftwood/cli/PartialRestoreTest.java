@@ -178,6 +178,25 @@ class PartialRestoreTest {
     }
 
     @Test
+    void aSendThatArrivesLateUndoesNoLaterDelete() {
+        source.put("plain/late", "photo").orThrow();
+        String body = Json.compact(source.send("GET", "/v1/backup/versions/plain?prefix=late")
+                        .json()
+                        .at("/versions/0")) + "\nphoto";
+        source.delete("plain/late").orThrow();
+        JsonNode seen =
+                source.send("GET", "/v1/backup/absent/plain?key=late").orThrow().json();
+        String target = "/v1/backup/absent/plain?version=" + seen.path("version") + "&next_version="
+                + seen.path("next_version");
+        source.send("POST", target, BodyPublishers.ofString(body)).orThrow();
+        source.delete("plain/late").orThrow();
+
+        assertThat(source.send("POST", target, BodyPublishers.ofString(body)).status())
+                .isEqualTo(412);
+        assertThat(source.get("plain/late").status()).isEqualTo(404);
+    }
+
+    @Test
     void anUndeleteUndoesTheRestoreOfAPrefix() {
         source.put("kept/undone", "photo").orThrow();
         backUp();

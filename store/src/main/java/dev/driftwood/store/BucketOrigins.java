@@ -47,7 +47,7 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
         return Objects.requireNonNull(saved.get()).filter(_ -> exists);
     }
 
-    /** Copies from another store are the bucket's own once it has stopped following that. */
+    /** Copies from another store become the bucket's own. While it follows, a new endpoint for the same bucket is taken for the same store. */
     private static OriginRecord succeed(OriginRecord old, OriginRecord fresh) {
         boolean isSameSource = sourceOf(old).equals(sourceOf(fresh));
         if (old.getIsDone() && !old.getIsRemoved() && isSameSource) {
@@ -55,7 +55,9 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
         }
         return fresh.toBuilder()
                 .setId((remembersDeletes(old) ? old : fresh).getId())
-                .setCopyMark((old.getIsDone() && !isSameSource ? fresh : old).getCopyMark())
+                .setCopyMark(
+                        (isSameSource || (!old.getIsDone() && old.getBucket().equals(fresh.getBucket())) ? old : fresh)
+                                .getCopyMark())
                 .setLacksUntilMillis(old.getLacksUntilMillis())
                 .setUpgradedMillis(old.getUpgradedMillis())
                 .build();

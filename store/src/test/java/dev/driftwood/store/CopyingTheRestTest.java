@@ -117,6 +117,19 @@ class CopyingTheRestTest extends OriginScenario {
     }
 
     @Test
+    void anotherBucketReplacesNoCopyEvenIfTheFirstMoveHasNotEnded() {
+        origin.put("logo", "of the first");
+        read("logo");
+        origin.put("logo", "of the second");
+
+        follow(RECORD.toBuilder().setBucket("second").setCopiesRest(true));
+        startTheCopier();
+        awaitDone();
+
+        assertThat(read("logo")).contains("of the first");
+    }
+
+    @Test
     void anOriginThatIsFollowedAgainStillReplacesItsOwnCopies() {
         origin.put("cat", "meow");
         read("cat");

@@ -6,11 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.wire.LifecycleRule;
+import dev.driftwood.store.wire.LifecycleRules;
+import dev.driftwood.store.wire.OriginRecord;
+import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +106,60 @@ class DisplacedObjectsTest extends OriginScenario {
         assertThat(read("deleted")).contains("old");
         assertThat(read("put")).contains("newer");
         assertThat(historyOf("put")).map(ObjectVersion::size).containsExactly(5L, 3L);
+    }
+
+    @Test
+    void oneThatIsDamagedAtTheOriginHoldsUpNoCopy() {
+        origin.put("rotten", "meow");
+        origin.damagesBytes = true;
+        delete("rotten");
+
+        assertThat(copyTheRest().getLacksUntilMillis()).isPositive();
+    }
+
+    @Test
+    void aVersionOutlastsBothThrottlingAndARuleForLoneMarkers() {
+        store.versioning().set(BUCKET, true, deadline());
+        origin.put("cat", "old");
+        origin.throttlesDownloads = true;
+        delete("cat");
+        var rule = LifecycleRule.newBuilder().setIsEnabled(true).setExpireLoneDeleteMarkers(true);
+        store.setLifecycle(
+                BUCKET, Optional.of(LifecycleRules.newBuilder().addRules(rule).build()), deadline());
+        OriginRecord copying = follow(RECORD.toBuilder().setCopiesRest(true));
+        startTheCopier();
+        a.store().lifecycleEnforcer().run();
+
+        assertThat(eventually()
+                        .until(
+                                () -> store.origins().progressOf(BUCKET, copying, deadline()),
+                                progress -> progress.getPassesEnded() > 1)
+                        .getLast()
+                        .getFailed())
+                .isOne();
+        origin.throttlesDownloads = false;
+        awaitDone();
+
+        assertThat(historyOf("cat")).map(ObjectVersion::size).containsExactly(0L, 3L);
+    }
+
+    @Test
+    void aPassIsToldOnlyTheTagsOfACopysMetadata() {
+        origin.put("cat", "meow");
+        origin.tags.put("cat", "a=b");
+        read("cat");
+        long id = store.origins()
+                .settings()
+                .describe(BUCKET, deadline())
+                .orElseThrow()
+                .getId();
+
+        assertThat(store.listings()
+                        .knownKeys()
+                        .among(BUCKET, List.of("cat"), id, deadline())
+                        .values())
+                .map(Version::getUserMetadataMap)
+                .containsExactly(Map.of(MetadataRules.TAGS, "a=b"));
     }
 
     private List<String> displaced() {

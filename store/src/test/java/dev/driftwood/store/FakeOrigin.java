@@ -39,6 +39,7 @@ final class FakeOrigin implements OriginClient {
     volatile Consumer<Listing.Request> beforeList = _ -> {};
     volatile boolean endsWalksEarly;
     volatile int pageEntries = PAGE_ENTRIES;
+    volatile boolean throttlesDownloads;
     volatile boolean isDown;
     volatile boolean damagesBytes;
 
@@ -49,8 +50,8 @@ final class FakeOrigin implements OriginClient {
     @Override
     public Optional<Download> get(OriginRecord origin, String key) throws OriginFailure {
         requireUp();
-        if (refused.contains(key)) {
-            throw new OriginFailure("it refuses", false);
+        if (refused.contains(key) || throttlesDownloads) {
+            throw new OriginFailure("it refuses", throttlesDownloads);
         }
         Optional<ByteString> found = Optional.ofNullable(objects.get(key));
         found.ifPresent(_ -> downloads.incrementAndGet());

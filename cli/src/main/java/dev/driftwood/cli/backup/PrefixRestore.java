@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 
 /**
  * Writes the objects that a bucket in use lacks. Each gets only the version that was current in the backup, so no reader meets an
- * older one. The cluster decides what is absent, in the step that writes it.
+ * older one. The cluster decides what is absent, in the step that writes it, and a send that arrives late undoes no later delete.
  */
 record PrefixRestore(Nodes nodes, RestoreSource source) {
     enum Outcome {
@@ -24,6 +24,9 @@ record PrefixRestore(Nodes nodes, RestoreSource source) {
         WOULD_DESTROY,
         LOST
     }
+
+    /** @param version of its head or its last delete. It is 0 once the shard has forgotten the key */
+    record Stamp(boolean exists, long version, long nextVersion) {}
 
     Map<Outcome, Long> run(String bucket, Predicate<SavedVersion> which) {
         if (nodes.send(node -> node.head(bucket)).status() == 404) {
@@ -46,7 +49,8 @@ record PrefixRestore(Nodes nodes, RestoreSource source) {
         if (newest.version().isDeleteMarker()) {
             return Outcome.DELETED;
         }
-        if (nodes.send(node -> node.head(newest.object())).ok()) {
+        Stamp seen = stampOf(newest);
+        if (seen.exists()) {
             return Outcome.PRESENT;
         }
         if (isSuspended
@@ -59,15 +63,33 @@ record PrefixRestore(Nodes nodes, RestoreSource source) {
                 || !source.check(newest)) {
             return Outcome.LOST;
         }
-        Response reply = nodes.send(node -> source.post(
-                Nodes.forBytes(node, newest.version().size()),
-                "/v1/backup/absent" + NodeClient.path(newest.bucket()),
-                newest.version(),
-                newest.content()));
-        if (Nodes.hasError(reply, "precondition_failed")) {
-            return Outcome.PRESENT;
+        while (!write(newest, seen)) {
+            seen = stampOf(newest);
+            // Otherwise the shard has forgotten a deleted key meanwhile, which may or may not have been this one.
+            if (seen.version() != 0) {
+                return Outcome.PRESENT;
+            }
         }
-        Replies.require(reply);
         return Outcome.RESTORED;
+    }
+
+    private Stamp stampOf(SavedVersion saved) {
+        String target =
+                pathOf(saved) + "?key=" + NodeClient.escape(saved.version().key());
+        return Json.parse(
+                Replies.require(nodes.send(node -> node.send("GET", target))).text(), Stamp.class);
+    }
+
+    /** Returns false if the key is no longer as it was seen. */
+    private boolean write(SavedVersion saved, Stamp seen) {
+        String target = pathOf(saved) + "?version=" + seen.version() + "&next_version=" + seen.nextVersion();
+        Response reply = nodes.send(node ->
+                source.post(Nodes.forBytes(node, saved.version().size()), target, saved.version(), saved.content()));
+        return !Nodes.hasError(reply, "precondition_failed")
+                && Replies.require(reply).ok();
+    }
+
+    private static String pathOf(SavedVersion saved) {
+        return "/v1/backup/absent" + NodeClient.path(saved.bucket());
     }
 }

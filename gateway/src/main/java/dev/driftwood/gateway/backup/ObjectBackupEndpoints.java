@@ -80,7 +80,15 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                                 "POST",
                                 "/v1/backup/absent/{bucket}",
                                 BackupRequests.inBackground(this::restoreIfAbsent))
-                        .accepting(AcceptedInputs.NONE.withBody()),
+                        .accepting(AcceptedInputs.NONE
+                                .withParameters("version", "next_version")
+                                .withBody()),
+                Endpoint.of(
+                                "describe_key",
+                                "GET",
+                                "/v1/backup/absent/{bucket}",
+                                BackupRequests.inBackground(this::describeKey))
+                        .accepting(AcceptedInputs.NONE.withParameters("key")),
                 Endpoint.of(
                                 "back_up_content",
                                 "GET",
@@ -221,15 +229,30 @@ public record ObjectBackupEndpoints(ObjectStore store) {
         }
     }
 
-    /** For a bucket in use. Any write to the key while the bytes arrive wins, even one that is deleted again. */
+    private Response describeKey(Endpoint.Call call) throws RequestFailure {
+        ObjectName name = ObjectName.of(
+                call.variable(), call.request().target().parameter("key").orElse(""));
+        KeyStamp stamp = store.lookUp(name, Api.deadline()).stamp();
+        return Json.response(
+                200, Map.of("exists", stamp.exists(), "version", stamp.version(), "next_version", stamp.nextVersion()));
+    }
+
+    /**
+     * For a bucket in use. A send may arrive long after its client has given up, so it names the absence that the client has seen. Any write
+     * to the key since then wins, even one that is deleted again.
+     */
     private Response restoreIfAbsent(Endpoint.Call call) throws IOException {
         try (var _ = call.admission().admit(HttpExchange.BODY_BUFFER_BYTES)) {
             VersionDescription wanted = BackupRequests.readFirstLine(call.request(), VersionDescription.class);
             ObjectName name = ObjectName.of(call.variable(), wanted.key());
             BackupRequests.requireBucket(store, name.bucket(), Api.deadline());
-            KeyStamp stamp = store.lookUp(name, Api.deadline()).stamp();
+            KeyStamp now = store.lookUp(name, Api.deadline()).stamp();
+            RequestTarget query = call.request().target();
+            KeyStamp stamp = query.has("next_version")
+                    ? new KeyStamp(number(query, "version"), false, number(query, "next_version"))
+                    : now;
             WriteResult result = new WriteResult.ConditionFailed(true);
-            if (stamp.exists()) {
+            if (now.exists()) {
                 // A client that is still sending would miss the refusal.
                 call.request().body().transferTo(OutputStream.nullOutputStream());
             } else {
@@ -242,11 +265,6 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                         wanted.toPutInUse(name, new Condition.Unchanged(stamp), earliestMillis),
                         Channels.newChannel(call.request().body()),
                         Api.PATIENCE);
-            }
-            if (result instanceof WriteResult.ConditionFailed
-                    && store.lookUp(name, Api.deadline()).stamp().version() == 0) {
-                // The shard has forgotten a deleted key meanwhile, which may or may not have been this one.
-                throw ErrorCode.SLOW_DOWN.because(name + " may have changed. Send it again.");
             }
             return replyTo(name, result, name + " is not absent, or has changed meanwhile.");
         }

@@ -160,8 +160,9 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
             } else if (!kept.isHead()
                     && shards.readHere(
                                     batch.shard(),
-                                    (view, _) -> rules.expiresFromHistory(
-                                            name, version, view.historyOf(name, rules.deepestLook()), now))
+                                    (view, _) -> !onlySeemsAlone(name, version, rules, view)
+                                            && rules.expiresFromHistory(
+                                                    name, version, view.historyOf(name, rules.deepestLook()), now))
                             .orElse(false)) {
                 deletes.add(WriteCommands.deletionForGoodOf(name, version, batch.shardsClock()));
             }
@@ -173,6 +174,12 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 .setNotify(subscribers.apply(delete))
                 .setModifiedMillis(wall.toEpochMilli()));
         return send(batch.shard(), deletes);
+    }
+
+    /** A current delete marker may hide an object that is still only at the origin. */
+    private static boolean onlySeemsAlone(String name, Version version, BucketLifecycle rules, ShardView view) {
+        return version.getNoncurrentMillis() == 0
+                && view.awaitsAnOldVersionFrom(rules.sighting().getSeenIn().getOrigin(), name);
     }
 
     private long readClockIfNeeded(BucketLifecycle bucket, Instant wall) {

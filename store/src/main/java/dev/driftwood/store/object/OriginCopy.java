@@ -12,7 +12,8 @@ public record OriginCopy(OriginRecord origin, Optional<String> md5) {
 
     public void check(String receivedMd5) {
         if (md5.filter(told -> !told.equalsIgnoreCase(receivedMd5)).isPresent()) {
-            throw new OriginFailure("the bytes that it sent do not match their ETag", true).asUnavailable();
+            throw OriginFailure.ofDamage("the bytes that it sent do not match their ETag")
+                    .asUnavailable();
         }
     }
 }

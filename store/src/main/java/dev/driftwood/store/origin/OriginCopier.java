@@ -151,8 +151,7 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
         });
     }
 
-    private record Uncounted(
-            String token, OriginClient.Entry entry, Optional<KnownKey> here, CompletableFuture<FetchReply> reply) {}
+    private record Uncounted(String token, PassCounts.Listed listed, CompletableFuture<FetchReply> reply) {}
 
     /** One pass, or what is left of it, on a thread of its own. */
     private final class Run {
@@ -219,7 +218,7 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
                 for (OriginClient.Entry entry : page.entries().subList(keys.indexOf(counted) + 1, keys.size())) {
                     await(() -> uncounted.size() < MOST_UNCOUNTED);
                     Optional<KnownKey> here = Optional.ofNullable(known.get(entry.key()));
-                    uncounted.add(new Uncounted(token, entry, here, compare(entry, here)));
+                    uncounted.add(new Uncounted(token, new PassCounts.Listed(entry, here), compare(entry, here)));
                 }
                 countAndSave();
                 next = page.next();
@@ -312,8 +311,10 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
             }
             while (!uncounted.isEmpty() && uncounted.element().reply().isDone()) {
                 Uncounted first = uncounted.remove();
-                progress.getCurrentBuilder().setToken(first.token());
-                PassCounts.add(first.entry(), first.here(), first.reply().join(), progress);
+                PassCounts.add(
+                        first.listed(),
+                        first.reply().join(),
+                        progress.getCurrentBuilder().setToken(first.token()));
             }
             if (nextSave.hasPassed()) {
                 save();

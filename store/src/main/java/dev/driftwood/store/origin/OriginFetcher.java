@@ -166,7 +166,7 @@ final class OriginFetcher {
             return FetchReply.newBuilder().setOutcome(copyIfNeeded(request)).build();
         } catch (OriginFailure failure) {
             return failed(Outcome.ORIGIN_FAILED, String.valueOf(failure.getMessage())).toBuilder()
-                    .setMayPass(failure.mayPass())
+                    .setMayPass(failure.mayPassLater())
                     .build();
         } catch (StoreException failure) {
             return failed(Outcome.STORE_FAILED, String.valueOf(failure.getMessage()));

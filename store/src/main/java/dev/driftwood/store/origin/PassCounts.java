@@ -1,10 +1,8 @@
 package dev.driftwood.store.origin;
 
 import dev.driftwood.store.wire.CopyPass;
-import dev.driftwood.store.wire.CopyProgress;
 import dev.driftwood.store.wire.FetchReply;
 import dev.driftwood.store.wire.FetchReply.Outcome;
-import dev.driftwood.store.wire.FetchRequest.Reach;
 import java.util.Optional;
 
 /** Counts what has become of each object that a pass has listed. */
@@ -14,22 +12,29 @@ final class PassCounts {
 
     private PassCounts() {}
 
-    /** @param here what its key had when it was listed */
-    static void add(
-            OriginClient.Entry entry, Optional<KnownKey> here, FetchReply reply, CopyProgress.Builder progress) {
-        CopyPass.Builder pass = progress.getCurrentBuilder();
-        pass.setAfter(entry.key()).setListed(pass.getListed() + 1).setFingerprint(pass.getFingerprint() + entry.hash());
+    /**
+     * All that counting needs of a listed object. Thousands of these can wait behind a slow one.
+     *
+     * @param wasKnown whether its key had anything here when it was listed
+     * @param displacedMillis when a write displaced it, if it has yet to be copied, or 0
+     */
+    record Listed(OriginClient.Entry entry, boolean wasKnown, long displacedMillis) {
+        Listed(OriginClient.Entry entry, Optional<KnownKey> here) {
+            this(
+                    entry,
+                    here.isPresent(),
+                    here.map(known -> known.newest().getDisplaced().getMillis()).orElse(0L));
+        }
+    }
 
-        if (here.filter(known -> known.lacksWhatItDisplaced(Reach.DELETES)).isPresent()) {
-            if (isWorthAnotherPass(entry, reply, progress.getLast())) {
-                addFailure(entry, reply, pass);
-                return;
-            } else if (reply.getOutcome() != Outcome.COPIED && reply.getOutcome() != Outcome.CHANGED_HERE) {
-                pass.setLacksUntilMillis(Math.max(
-                        pass.getLacksUntilMillis(),
-                        here.get().newest().getDisplaced().getMillis()));
-            }
-            pass.setChangedHere(pass.getChangedHere() + 1);
+    static void add(Listed listed, FetchReply reply, CopyPass.Builder pass) {
+        OriginClient.Entry entry = listed.entry();
+        pass.setAfter(entry.key()).setListed(pass.getListed() + 1).setFingerprint(pass.getFingerprint() + entry.hash());
+        // Writing its key here is the remedy for an object that the origin will never give.
+        if (listed.displacedMillis() != 0 && !reply.getMayPass()) {
+            boolean isLeft = reply.getOutcome() != Outcome.COPIED && reply.getOutcome() != Outcome.CHANGED_HERE;
+            pass.setChangedHere(pass.getChangedHere() + 1)
+                    .setLacksUntilMillis(Math.max(pass.getLacksUntilMillis(), isLeft ? listed.displacedMillis() : 0));
             return;
         }
         switch (reply.getOutcome()) {
@@ -40,18 +45,10 @@ final class PassCounts {
             // A write that came after the listing may have displaced it, which the next pass sees.
             case CHANGED_HERE ->
                 pass.setChangedHere(pass.getChangedHere() + 1)
-                        .setFoundDifferences(pass.getFoundDifferences() || here.isEmpty());
+                        .setFoundDifferences(pass.getFoundDifferences() || !listed.wasKnown());
             case ABSENT, ORIGIN_FAILED, STORE_FAILED, OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
                 addFailure(entry, reply, pass);
         }
-    }
-
-    /** Writing its key here is the remedy for an object that the origin cannot give, so a displaced one must not hold the copy up for good. */
-    private static boolean isWorthAnotherPass(OriginClient.Entry entry, FetchReply reply, CopyPass last) {
-        return reply.getOutcome() == Outcome.STORE_FAILED
-                || (reply.getMayPass()
-                        && last.getFailuresList().stream()
-                                .noneMatch(failure -> failure.getKey().equals(entry.key())));
     }
 
     private static void addFailure(OriginClient.Entry entry, FetchReply reply, CopyPass.Builder pass) {

@@ -8,6 +8,7 @@ import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.RoundName;
 import dev.driftwood.store.wire.Scan;
@@ -153,9 +154,21 @@ final class ShardScan {
         }
         Optional<ByteString> common = rollUp.commonPrefixOf(name);
         Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
-        boolean isWhole = request.hasDeleted() || request.getOrigin() != 0;
-        add((common.isEmpty() ? entry.setVersion(isWhole ? version : asListed(version)) : entry).build());
+
+        add((common.isEmpty() ? entry.setVersion(asWanted(version)) : entry).build());
         return common.isEmpty() ? Offered.PASSED : Offered.ROLLED_UP;
+    }
+
+    /** A copy is compared with its origin's object by its tags too. */
+    private Version asWanted(Version version) {
+        if (request.hasDeleted()) {
+            return version;
+        }
+        return request.getOrigin() != 0 && version.containsUserMetadata(MetadataRules.TAGS)
+                ? asListed(version).toBuilder()
+                        .putUserMetadata(MetadataRules.TAGS, version.getUserMetadataOrThrow(MetadataRules.TAGS))
+                        .build()
+                : asListed(version);
     }
 
     private void add(Scanned.Entry entry) {

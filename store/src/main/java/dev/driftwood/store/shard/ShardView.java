@@ -6,6 +6,7 @@ import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.DeleteExpiry;
+import dev.driftwood.store.wire.Displaced;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Locate;
@@ -252,6 +253,13 @@ public final class ShardView {
     /** Those of any origin that follow the row {@code after}, which may be empty. */
     public Optional<OriginDeletes.Batch> originDeletesAfter(ByteString after) {
         return OriginDeletes.after(table, after);
+    }
+
+    public boolean awaitsAnOldVersionFrom(long origin, String name) {
+        return origin != 0
+                && OriginDeletes.displacedOf(table, origin, ByteString.copyFromUtf8(name))
+                        .filter(Displaced::getIsVersion)
+                        .isPresent();
     }
 
     public boolean hasLostBytesOfKeptDelete(long serial, Set<Ticket> lostFiles) {
