@@ -1,48 +1,39 @@
 package dev.driftwood.invocation.workflow;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.wire.Workflow;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowStep;
-import dev.driftwood.invocation.workflow.WorkflowTable.MemberId;
-import dev.driftwood.invocation.workflow.WorkflowTable.Queue;
+import dev.driftwood.invocation.workflow.Chore.Key;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the steps that are due in the shards that this node leads, the earliest first, and forgets workflows that ended long ago. It
- * reads only the rows that are due, so those that wait cost it nothing. A step that cannot be sent is put off to a queue of its own,
- * which is gone through in turn and never takes all the places. All its state is soft. Thread-safe.
+ * Sends the steps that are due in the shards that this node leads, the earliest first, and does the other chores that a
+ * {@link ChoreSearch} finds there. All its state is soft. Thread-safe.
  */
 public final class WorkflowDispatcher {
     private static final Logger log = LoggerFactory.getLogger(WorkflowDispatcher.class);
 
-    private static final int MAX_ROWS_SEARCHED = 4096;
     private static final Duration CLOCK_INTERVAL = Duration.ofMillis(500);
 
     /** What has been tried is passed over for a while, so that it holds up nothing behind it. */
@@ -59,29 +50,6 @@ public final class WorkflowDispatcher {
         }
     }
 
-    private enum Kind {
-        STEP,
-        SWEEP,
-        FORGET,
-        DROP_STRAYS,
-        ADVANCE
-    }
-
-    /** Names a chore, in whichever queue it was found. */
-    private record Key(Kind kind, Object subject) {
-        static Key of(Kind kind, MemberId id) {
-            return new Key(kind, new MemberId(id.workflow(), id.number(), id.turn(), 0));
-        }
-    }
-
-    private record Chore(Key key, boolean wasPutOff, Supplier<Progress> work) {}
-
-    /** What it remembers of a shard while it leads it. */
-    private final class Watch {
-        final WorkflowClock clock = new WorkflowClock(workflows.clock(), retention);
-        Optional<MemberId> lastPutOff = Optional.empty();
-    }
-
     private final Workflows workflows;
     private final StepSender sender;
     private final Consumer<ObjectName> deleter;
@@ -90,7 +58,7 @@ public final class WorkflowDispatcher {
     private final Executor tasks;
     private final Map<Key, Chore> inHand = new HashMap<>();
     private final Map<Key, Deadline> passedOver = new HashMap<>();
-    private final Map<GroupId, Watch> watches = new HashMap<>();
+    private final Map<GroupId, ChoreSearch.Watch> watches = new HashMap<>();
     private List<Replica> led = new ArrayList<>();
     private Deadline nextLookAtClocks;
 
@@ -121,7 +89,7 @@ public final class WorkflowDispatcher {
         passedOver.values().removeIf(Deadline::hasPassed);
         if (nextLookAtClocks.hasPassed()) {
             nextLookAtClocks = Deadline.after(workflows.clock(), CLOCK_INTERVAL);
-            leading.forEach(shard -> dispatch(shard, this::findAdvance));
+            leading.forEach(shard -> dispatch(shard, ChoreSearch::forTheClock));
         }
         dispatchAll();
     }
@@ -130,180 +98,55 @@ public final class WorkflowDispatcher {
     private void dispatchAll() {
         for (int turns = led.size(); turns > 0 && inHand.size() < maxAtOnce; turns--) {
             led.add(led.removeFirst());
-            dispatch(led.getLast(), this::findSteps);
+            dispatch(led.getLast(), this::findForMembers);
         }
     }
 
-    /** One state of a shard, and the chores that have been found in it. */
-    private record Search(WorkflowTable rows, HashRange range, GroupId shard, Watch watch, Map<Key, Chore> found) {}
+    private Map<Key, Chore> findForMembers(ChoreSearch search) {
+        return search.forMembers(workflows.wallClock().millis());
+    }
 
-    private void dispatch(Replica shard, Consumer<Search> finder) {
+    private void dispatch(Replica shard, Function<ChoreSearch, Map<Key, Chore>> finder) {
+        ChoreSearch.Watch watch = watches.computeIfAbsent(
+                shard.group(), _ -> new ChoreSearch.Watch(new WorkflowClock(workflows.clock(), retention)));
         try {
-            Watch watch = watches.computeIfAbsent(shard.group(), _ -> new Watch());
-            Map<Key, Chore> chores = shard.read(WorkflowMachine.ID, (view, context) -> {
-                var search = new Search(
-                        new WorkflowTable(view), context.range(), shard.group(), watch, new LinkedHashMap<>());
-                finder.accept(search);
-                return search.found();
-            });
+            Map<Key, Chore> chores = shard.read(
+                    WorkflowMachine.ID,
+                    (view, context) -> finder.apply(new ChoreSearch(
+                            new WorkflowTable(view), context, watch, inHand, passedOver.keySet(), maxAtOnce)));
             inHand.putAll(chores);
-            chores.values().forEach(chore -> tasks.execute(() -> run(chore, shard)));
+            chores.forEach((key, chore) -> tasks.execute(() -> run(key, chore, shard)));
         } catch (NotApplied _) {
             // The replica has just closed.
         }
     }
 
-    /** It needs no place, so that no backlog of steps stops a shard's clock. */
-    private void findAdvance(Search search) {
-        search.watch()
-                .clock
-                .nextStep(search.rows())
-                .ifPresent(step -> addForShard(
-                        search, Kind.ADVANCE, WorkflowCommand.newBuilder().setAdvance(step)));
-    }
-
-    private void addForShard(Search search, Kind kind, WorkflowCommand.Builder command) {
-        GroupId shard = search.shard();
-        add(search, new Chore(new Key(kind, shard), false, () -> {
-            var _ = workflows.propose(shard, command);
-            return Progress.DONE;
-        }));
-    }
-
-    private void findOldest(Search search) {
-        WorkflowTable rows = search.rows();
-        long before = search.watch().clock.forgetsBefore(rows);
-        if (before > 0) {
-            Stream<MemberId> expired =
-                    Stream.concat(rows.dueIn(Queue.ENDED_IN_V51, Long.MAX_VALUE), rows.dueIn(Queue.ENDED, before));
-            for (MemberId id : open(search, Kind.FORGET, expired.limit(1), 1)) {
-                WorkflowStep root = nextOf(rows, id);
-                add(search, new Chore(Key.of(Kind.FORGET, id), false, () -> forget(root)));
-            }
-        }
-    }
-
-    /** Those that were put off are sure of a quarter of the places, and leave another quarter to the rest. */
-    private void findSteps(Search search) {
-        WorkflowTable rows = search.rows();
-        if (rows.hasStrays()) {
-            addForShard(search, Kind.DROP_STRAYS, WorkflowCommand.newBuilder().setDropStrays(true));
-        }
-        findOldest(search);
-        int quarter = Math.ceilDiv(maxAtOnce, 4);
-        for (MemberId id :
-                open(search, Kind.SWEEP, rows.dueIn(Queue.SWEEPING, Long.MAX_VALUE), Math.min(quarter, room(search)))) {
-            WorkflowStep member = nextOf(rows, id);
-            add(
-                    search,
-                    new Chore(
-                            Key.of(Kind.SWEEP, id),
-                            false,
-                            () -> propose(member, WorkflowCommand.newBuilder().setSweep(true))));
-        }
-        findPutOff(search, quarter);
-        // Only a sleep waits for a clock, so one that is wrong holds up nothing else.
-        Stream.of(
-                        rows.dueIn(Queue.OVERSLEEPING, rows.clock()),
-                        rows.dueIn(Queue.SLEEPING, workflows.wallClock().millis()),
-                        rows.dueIn(Queue.READY, Long.MAX_VALUE))
-                .flatMap(due -> open(search, Kind.STEP, due, room(search)).stream())
-                .sorted(Comparator.comparingLong(MemberId::millis))
-                .limit(room(search))
-                .toList()
-                .forEach(id -> addStep(search, id, false));
-        findPutOff(search, maxAtOnce - quarter);
-    }
-
-    /** It goes on behind the last that it took, and stops where it meets one that it has only just tried. */
-    private void findPutOff(Search search, int places) {
-        WorkflowTable rows = search.rows();
-        if (!rows.hasAnyIn(Queue.PUT_OFF)) {
-            return;
-        }
-        long taken = Stream.concat(inHand.values().stream(), search.found().values().stream())
-                .filter(Chore::wasPutOff)
-                .count();
-        Stream<MemberId> inTurn = Stream.concat(
-                search.watch()
-                        .lastPutOff
-                        .map(last -> rows.after(Queue.PUT_OFF, last))
-                        .orElseGet(Stream::empty),
-                rows.dueIn(Queue.PUT_OFF, Long.MAX_VALUE));
-        int room = Math.clamp(places - taken, 0, room(search));
-        for (MemberId id : open(
-                search, Kind.STEP, inTurn.takeWhile(next -> !passedOver.containsKey(Key.of(Kind.STEP, next))), room)) {
-            search.watch().lastPutOff = Optional.of(id);
-            addStep(search, id, true);
-        }
-    }
-
-    private int room(Search search) {
-        return Math.max(0, maxAtOnce - inHand.size() - search.found().size());
-    }
-
-    private List<MemberId> open(Search search, Kind kind, Stream<MemberId> queued, int most) {
-        return queued.limit(MAX_ROWS_SEARCHED)
-                .filter(id -> isFree(search, Key.of(kind, id))
-                        && search.range().contains(InvocationIds.homeOf(id.workflow())))
-                .limit(most)
-                .toList();
-    }
-
-    private boolean isFree(Search search, Key key) {
-        return !inHand.containsKey(key)
-                && !passedOver.containsKey(key)
-                && !search.found().containsKey(key);
-    }
-
-    private void add(Search search, Chore chore) {
-        if (isFree(search, chore.key())) {
-            search.found().put(chore.key(), chore);
-        }
-    }
-
-    private void addStep(Search search, MemberId id, boolean wasPutOff) {
-        Workflow workflow = search.rows().workflow(id.workflow()).orElseThrow();
-        Request step = Steps.requestOf(
-                search.rows(),
-                workflow,
-                search.rows().member(id.workflow(), id.number()).orElseThrow());
-        boolean hasLostWrites = workflow.getHasLostWrites();
-        add(
-                search,
-                new Chore(
-                        Key.of(Kind.STEP, id),
-                        wasPutOff,
-                        () -> hasLostWrites
-                                ? fail(step.getStep(), WorkflowLedger.WRITES_LOST)
-                                : send(step, wasPutOff)));
-    }
-
-    private static WorkflowStep nextOf(WorkflowTable rows, MemberId id) {
-        return Steps.next(
-                rows.workflow(id.workflow()).orElseThrow(),
-                rows.member(id.workflow(), id.number()).orElseThrow());
-    }
-
-    private void run(Chore chore, Replica shard) {
+    private void run(Key key, Chore chore, Replica shard) {
         Progress progress = Progress.BLOCKED;
         try {
-            progress = chore.work().get();
+            progress = switch (chore) {
+                case Chore.Send(var step, boolean wasPutOff) -> send(step, wasPutOff);
+                case Chore.Forget(var root) -> forget(root);
+                case Chore.Propose(var home, var command) -> {
+                    var _ = workflows.propose(home, command);
+                    yield Progress.DONE;
+                }
+            };
         } catch (StoreException e) {
             log.debug("A workflow has to wait: {}", e.getMessage());
         } finally {
-            finish(chore, progress, shard);
+            finish(key, progress, shard);
         }
     }
 
-    private synchronized void finish(Chore chore, Progress progress, Replica shard) {
+    private synchronized void finish(Key key, Progress progress, Replica shard) {
         boolean wasFull = inHand.size() >= maxAtOnce;
-        inHand.remove(chore.key());
-        passedOver.put(chore.key(), Deadline.after(workflows.clock(), progress.pause));
+        inHand.remove(key);
+        passedOver.put(key, Deadline.after(workflows.clock(), progress.pause));
         if (progress != Progress.OVERLOADED && wasFull) {
             dispatchAll();
         } else if (progress != Progress.OVERLOADED && shard.isLeader()) {
-            dispatch(shard, this::findSteps);
+            dispatch(shard, this::findForMembers);
         }
     }
 

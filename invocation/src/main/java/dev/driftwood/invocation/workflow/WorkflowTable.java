@@ -91,10 +91,10 @@ class WorkflowTable {
     /** The members whose time is before this, the earliest first. */
     Stream<MemberId> dueIn(Queue queue, long millis) {
         ByteString end = queue.at(millis);
-        return view.get(queue.head).stream()
+        return view.get(queue.head)
                 .filter(head -> ByteString.unsignedLexicographicalComparator().compare(head, end) < 0)
-                .flatMap(head -> rows(head, end))
-                .map(WorkflowTable::idIn);
+                .map(head -> rows(head, end).map(WorkflowTable::idIn))
+                .orElseGet(Stream::empty);
     }
 
     /** The members that follow this one in the queue, whether or not it is still there. */

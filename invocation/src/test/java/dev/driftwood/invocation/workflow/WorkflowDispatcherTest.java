@@ -83,9 +83,12 @@ class WorkflowDispatcherTest {
                 .setRequest(home.ran.get(1))
                 .setEnding(RETURNS)
                 .build();
-        home.steps.amend(
-                ofChild,
-                ofChild.toBuilder().setEnding(fails("writes_lost", false)).build());
+        home.steps()
+                .amend(
+                        ofChild,
+                        ofChild.toBuilder()
+                                .setEnding(fails("writes_lost", false))
+                                .build());
         home.pass(A_WHILE);
 
         assertThat(home.standing("w")).isEqualTo("writes_lost");
@@ -108,6 +111,18 @@ class WorkflowDispatcherTest {
 
         assertThat(Stream.of("failed", "running", "done").map(home::standing))
                 .containsExactly("trap", "SUCCEEDED", "SUCCEEDED");
+    }
+
+    @Test
+    void aRevivedHomeFailsItsEarlierSleepersAtOnceAndWakesNoLaterOne() {
+        IntStream.range(0, 300).forEach(number -> home.start("earlier" + number, home.sleeps(Duration.ofDays(9))));
+        home.revivals = 1;
+        home.start("later", home.sleeps(Duration.ofDays(1)));
+        home.pass(A_WHILE);
+
+        assertThat(IntStream.range(0, 300).mapToObj(number -> home.standing("earlier" + number)))
+                .containsOnly("writes_lost");
+        assertThat(home.standing("later")).isEqualTo("RUNNING");
     }
 
     @Test

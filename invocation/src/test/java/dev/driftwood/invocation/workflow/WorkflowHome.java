@@ -17,6 +17,7 @@ import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
@@ -43,11 +44,14 @@ final class WorkflowHome implements GroupCalls, Replica {
 
     final MemoryTable table = new MemoryTable();
     final WorkflowTable rows = new WorkflowTable(table.of(WorkflowMachine.ID));
-    final WorkflowSteps steps = new WorkflowSteps(table, context());
+
     final List<Request> ran = new ArrayList<>();
 
     /** How far the wall clock of the shard's leader is wrong. */
     Duration skew = Duration.ZERO;
+
+    /** How often the shard has been revived. */
+    int revivals;
 
     /** Gives nothing for a step that cannot be sent. */
     Function<Request, Optional<Ending>> script = _ -> Optional.of(RETURNS);
@@ -57,6 +61,10 @@ final class WorkflowHome implements GroupCalls, Replica {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final WorkflowDispatcher dispatcher =
             new WorkflowDispatcher(workflows, this::send, _ -> {}, RETENTION, 8, tasks::add);
+
+    WorkflowSteps steps() {
+        return new WorkflowSteps(table, context());
+    }
 
     Instant wallTime() {
         return Instant.parse("2030-01-01T00:00:00Z").plusNanos(time.nanos()).plus(skew);
@@ -77,27 +85,25 @@ final class WorkflowHome implements GroupCalls, Replica {
 
     /** Returns whether it was accepted. */
     boolean run(Request step, Ending ending) {
-        if (!steps.begin(step)) {
+        if (!steps().begin(step)) {
             return false;
         }
         ran.add(step);
-        steps.ended(
-                Entry.newBuilder().setRequest(step).build(),
-                Entry.newBuilder().setRequest(step).setEnding(ending).build());
+        steps().ended(
+                        Entry.newBuilder().setRequest(step).build(),
+                        Entry.newBuilder().setRequest(step).setEnding(ending).build());
         return true;
     }
 
     private StepSender.Result send(Request step) {
         Optional<Ending> ending = script.apply(step);
         time.sleep(Duration.ofMillis(1));
-        return ending.isPresent()
-                        && run(
-                                step.toBuilder()
-                                        .setTimeMillis(wallTime().toEpochMilli())
-                                        .build(),
-                                ending.get())
+        if (ending.isEmpty()) {
+            return new StepSender.Deferred(false);
+        }
+        return run(step.toBuilder().setTimeMillis(wallTime().toEpochMilli()).build(), ending.get())
                 ? new StepSender.Accepted()
-                : new StepSender.Deferred(false);
+                : new StepSender.Impossible(WorkflowLedger.WRITES_LOST);
     }
 
     void pass(Duration length) {
@@ -165,7 +171,8 @@ final class WorkflowHome implements GroupCalls, Replica {
 
     @Override
     public ApplyContext context() {
-        return new ApplyContext(group(), 1, CommittedMembers.UNKNOWN, HashRange.ALL);
+        return new ApplyContext(
+                group(), RecoveryEpoch.ofRevival(revivals).firstIndex() + 1, CommittedMembers.UNKNOWN, HashRange.ALL);
     }
 
     @Override
