@@ -222,8 +222,8 @@ public final class AdmissionController {
     }
 
     /** Notes how long a function would now wait for one of this node's cores. */
-    public void noteWaitForCore(Duration wait) {
-        congestion.noteWaitForCore(wait);
+    public synchronized void noteWaitForCore(Duration wait) {
+        congestion.noteWaitForCore(wait, nanoTime.getAsLong());
     }
 
     /** Notes that so many nodes like this one send a hot object's calls to its holders, since no other node can copy it. */

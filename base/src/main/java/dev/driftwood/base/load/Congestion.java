@@ -49,9 +49,11 @@ final class Congestion {
     private final RecentMinimum leastWait;
     private final RecentMinimum standingQueue;
     private double waitForThreads;
-    private volatile double waitForCore;
+    private double waitForCore;
+    private long waitForCoreNotedAt;
 
     Congestion(long now) {
+        waitForCoreNotedAt = now;
         offered = new DecayingCount(RecentShare.MEMORY, now);
         queued = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, now);
         queueing = new RecentShare(RecentShare.MEMORY, Double.MIN_VALUE, now);
@@ -62,13 +64,17 @@ final class Congestion {
         standingQueue = new RecentMinimum(MEMORY_OF_QUEUES, now);
     }
 
-    /** Any thread may call this one. */
-    void noteWaitForCore(Duration wait) {
+    void noteWaitForCore(Duration wait, long now) {
+        waitForCoreNotedAt = now;
         waitForCore = secondsOf(wait);
     }
 
     /** @param lag how long messages wait for a thread */
     void review(Duration lag, Duration interval, long now) {
+        // Only calls bring news of the cores, and requests for objects go on without any.
+        if ((double) (now - waitForCoreNotedAt) / 1e9 > waitForCore + HORIZON_OF_A_BURST) {
+            waitForCore = 0;
+        }
         waitForThreads = WAITS_FOR_A_THREAD * secondsOf(lag);
         queued.add(waitForCore > SLOW_AFTER, secondsOf(interval), now);
         queueing.add(isQueueing(), secondsOf(interval), now);
@@ -142,8 +148,9 @@ final class Congestion {
         return Math.max(Math.min(refused.at(now), refusedForAWhile.at(now)) / REFUSED_IN_A_FLOOD, lasting);
     }
 
+    /** They come too seldom for a short memory, so it is the end of the queue that ends their flood. */
     private double floodOfLongCalls(long now) {
-        return refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD;
+        return isOver(now) ? 0 : refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD;
     }
 
     /** A flood shortens only the queue, so it leaves the time that even the quickest calls have spent outside of any. */

@@ -82,8 +82,8 @@ class AdmissionControllerTest {
     void aLightLoadIsNotRefusedThoughTheNodeIsColdAndLagsAndCallsTakeSeconds(Kind kind, int lagMillis, int atOnce) {
         controller.beginSlowStart();
         lag = Duration.ofMillis(lagMillis);
-        controller.noteWaitForCore(Duration.ofSeconds(1));
         for (int call = 0; call < 100; call++) {
+            controller.noteWaitForCore(Duration.ofSeconds(1));
             now += Duration.ofMillis(200).toNanos();
             controller.release(call - atOnce, true);
 
@@ -232,6 +232,20 @@ class AdmissionControllerTest {
         now += Duration.ofSeconds(6).toNanos();
 
         assertThat(admitted(FLOOD, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void aFloodThatEndsWithNoFurtherCallLeavesRequestsForObjectsTheirWholeBound() {
+        for (int tick = 0; tick < 140; tick++) {
+            now += Duration.ofMillis(50).toNanos();
+            if (tick < 100) {
+                controller.noteWaitForCore(Duration.ofMillis(400));
+            }
+            assertThat(controller.admit(AdmissionFlow.OBJECT_READS, CPU, tick)).isTrue();
+            controller.release(tick, false);
+        }
+
+        assertThat(admitted(AdmissionFlow.OBJECT_READS, 200)).isEqualTo(200);
     }
 
     @Test

@@ -208,6 +208,17 @@ class AdmissionSimulationTest {
         assertThat(shareOnTime(11, SECONDS, load)).isGreaterThan(0.99);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1000, TRANSCODE, 10_000})
+    void longCallsAreServedAgainOnceThoseOfTheirFloodHaveEnded(int millis) {
+        cluster = new QueueingModel(100, 2, 1);
+        Source load = source("load", Kind.FUNCTION, millis, second -> second < SECONDS ? 10 : 0.4);
+        int drainedAt = SECONDS + 2 + 2 * millis / 1000;
+        cluster.run(drainedAt + SECONDS, load);
+
+        assertThat(shareOnTime(drainedAt, drainedAt + SECONDS, load)).isGreaterThan(0.99);
+    }
+
     @Test
     void whenNodesSlowDownTenfoldAdmissionFollowsAndReturnsAfterwards() {
         Source load = source("load", Kind.FUNCTION, SMALL, _ -> 0.8);
