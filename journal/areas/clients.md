@@ -163,3 +163,12 @@ We kept [the JDK's TLS](../25-tls-from-the-jdk.md), and use [one thread for a me
 - [3320](../3320-the-console-said-false-things.md) The console and `status` said false things
 - [3321](../3321-the-site-judged-uploads-by-name.md) The example site judged uploads by name, and showed the wrong photo
 - [3344](../3344-the-guide-for-moving-in-failed.md) The guide for moving in failed
+- [5121](../5121-a-monitor-read-settings.md) A key that only monitors read functions' settings and triggers' arguments
+- [5123](../5123-one-letter-passed-as-a-token.md) One letter passed as the owner's token
+- [5124](../5124-the-site-could-not-be-started-twice.md) The example site could not be started twice
+- [5125](../5125-a-slip-in-the-console-cancelled-a-workflow.md) A slip in the console cancelled a workflow for good
+- [5126](../5126-the-console-showed-an-outage-as-emptiness.md) The console showed an outage as emptiness
+- [5127](../5127-failed-children-counted-as-progress.md) Failed and cancelled children counted as progress
+- [5128](../5128-older-workflows-vanished-from-the-console.md) Running and failed workflows vanished from the console
+- [5129](../5129-the-consoles-rate-was-a-minute-old.md) The console's calls a second were a minute old
+- [5130](../5130-a-reload-lost-the-gallerys-reason.md) A reload turned the gallery's refusal into another message

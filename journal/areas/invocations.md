@@ -212,6 +212,14 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [5115](../5115-a-deleted-upload-was-listed-as-a-failure.md) A deleted upload was listed as its workflow's failure
 - [5116](../5116-saved-states-escaped-their-keys-share.md) Saved states escaped their key's share of the disks
 - [5117](../5117-a-cancelled-step-reused-request-keys.md) A cancelled step reused the keys of a step that had timed out
+- [5118](../5118-a-deploying-key-reached-other-functions.md) A deploying key reached functions that it may not invoke
+- [5119](../5119-a-deploying-key-replaced-a-function-with-a-secret.md) A deploying key could replace or delete a function that had a secret
+- [5120](../5120-an-old-secret-was-sent-after-its-change.md) A secret's old value was sent after its change had returned
+- [5122](../5122-a-receivers-name-could-point-inside.md) A receiver's name could point at any private address
+- [5131](../5131-a-slow-workflow-replaced-a-newer-output.md) A slow workflow replaced an output that was made from a newer input
+- [5132](../5132-a-workflow-that-moved-its-upload-stopped.md) A trigger's workflow that moved its upload stopped half-way
+- [5133](../5133-a-deleted-upload-was-announced.md) A request after the commit was sent for a deleted upload
+- [5134](../5134-a-revived-home-showed-doomed-sleepers-as-running.md) A revived home showed its doomed sleepers as running
 - [5200](../5200-a-bug-looked-like-a-dead-node.md) A bug in the platform looked like a dead node
 - [5203](../5203-a-send-waited-in-a-paused-node.md) A send that waited in a paused node wrote a second time
 - [5204](../5204-a-forwarded-send-looked-new.md) A send that was passed to a peer looked new, however long it had been on its way

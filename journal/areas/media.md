@@ -166,3 +166,4 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [3990](../3990-previews-ignored-the-clean-aperture.md) Previews ignored the clean aperture
 - [3993](../3993-photos-were-taken-for-text.md) Photos were taken for text
 - [5111](../5111-convert-overwrote-a-newer-clip.md) `convert` overwrote a newer clip's output
+- [5600](../5600-imgproxys-padding-and-slashes.md) imgproxy's empty paddings and doubled slashes

@@ -100,6 +100,7 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [5208](../5208-crossed-appends-stalled.md) Two calls that appended to each other's object stalled for 22 s
 - [5209](../5209-one-broken-link-stopped-updates.md) One broken link stopped updates and triggers
 - [5210](../5210-full-disks-left-calls-pending.md) While two of a shard's disks were full, accepted calls never ended
+- [5214](../5214-settled-before-a-holder-had-looked.md) A starved cluster was settled before a holder had looked at its new entries
 - [5304](../5304-a-slow-origin-got-plain-puts-refused.md) A slow origin got plain puts refused
 - [5500](../5500-a-resumed-pass-ended-the-copy.md) A resumed pass ended the copy
 - [5501](../5501-a-key-deleted-as-the-copy-ended-came-back.md) A key that was deleted as the copy ended came back
@@ -118,3 +119,13 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [5514](../5514-a-restore-leaked-its-connections.md) A restore leaked its connections
 - [5515](../5515-a-restore-dropped-a-functions-grants.md) A restore dropped a function's grants
 - [5516](../5516-a-deleted-lost-file-was-still-counted.md) A deleted lost file was still counted
+- [5517](../5517-restored-writes-fired-some-triggers.md) Restored writes fired some triggers
+- [5518](../5518-undelete-did-not-see-a-restored-prefix.md) `undelete` did not see a restored prefix
+- [5519](../5519-an-expiry-was-overtaken.md) An expiry's event was overtaken
+- [5520](../5520-the-deletion-of-a-bucket-was-final.md) The deletion of a bucket was final
+- [5521](../5521-a-bare-mount-point-became-a-disk.md) A bare mount point became a disk
+- [5522](../5522-a-backup-lacked-the-deletes-of-a-move.md) A backup lacked the deletes of a move
+- [5523](../5523-throttling-ended-a-copy-without-old-versions.md) Throttling ended a copy without old versions
+- [5524](../5524-a-rule-removed-a-marker-that-only-seemed-alone.md) A rule removed a marker that only seemed alone
+- [5525](../5525-a-pass-kept-metadata-behind-a-slow-object.md) A pass kept metadata behind a slow object
+- [5526](../5526-a-late-send-of-a-restore-undid-a-delete.md) A late send of a restore undid a delete

@@ -27,6 +27,7 @@ const LONGEST_RATE_MS = 30_000;
  * Gives each function the calls a second that have ended since the reading before, or NaN if that cannot be told.
  * @param {Record<string, any>} now
  * @param {Record<string, any>} [before]
+ * @returns {any}
  */
 function withRates(now, before) {
   const readAt = performance.now(), elapsed = readAt - before?.readAt;

@@ -34,6 +34,7 @@ class HotObjectsTest {
 
     /** It runs on the thread of a client's connection, of which a node has thousands. */
     @Test
+    @SuppressWarnings("deprecation") // Jackson still keeps them there.
     void readingArgumentsLeavesNoBufferWithTheThread() throws Exception {
         Field field = BufferRecyclers.class.getDeclaredField("_recyclerRef");
         field.setAccessible(true);
