@@ -3,7 +3,6 @@ package dev.driftwood.invocation.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,8 +61,8 @@ class ContentionSimulationTest {
     }
 
     /** Nothing fails. */
-    private static final class Burst extends Simulation {
-        private static final Duration TURN = Duration.ofMillis(5);
+    private static final class Burst extends FaultlessSimulation {
+
         private static final Duration LENGTH = Duration.ofSeconds(60);
 
         private final int calls;
@@ -75,7 +74,7 @@ class ContentionSimulationTest {
         }
 
         Burst(long seed, Workload workload, int calls, int keysOfEach, int keys) {
-            super(seed, workload, Sabotage.NONE, 4, 8);
+            super(seed, workload, 4);
             this.calls = calls;
             this.keysOfEach = keysOfEach;
             this.keys = IntStream.range(0, keys).mapToObj(i -> "sim/" + i).toList();
@@ -95,19 +94,8 @@ class ContentionSimulationTest {
             return checkPromises(_ -> 0);
         }
 
-        @Override
-        void compute(SimulatedNode node) {
-            time.sleep(network.upTo(TURN));
-        }
-
-        @Override
-        boolean looksDown(ShardId shard) {
-            return false;
-        }
-
         private void tick() {
-            tickNodes();
-            network.shards().forEach(shard -> nodes[shard.value() % nodes.length].review(tables.live(shard, true)));
+            tickNodesAndHomes();
             if (time.nanos() < LENGTH.toNanos()) {
                 time.after(TICK, this::tick);
             }

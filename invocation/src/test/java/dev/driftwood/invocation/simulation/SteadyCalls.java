@@ -2,22 +2,21 @@ package dev.driftwood.invocation.simulation;
 
 import dev.driftwood.invocation.simulation.ScriptedFunction.WriteKind;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** No node fails, no message is lost, and every call is admitted. A test says which calls are sent when. */
-final class SteadyCalls extends Simulation {
-    private static final Duration TURN = Duration.ofMillis(5);
+/** Every call is admitted. A test says which calls are sent when. */
+final class SteadyCalls extends FaultlessSimulation {
+
     private static final Duration LONGEST = Duration.ofMinutes(2);
 
     private int calls;
     private Duration lastSend = Duration.ZERO;
 
     SteadyCalls(long seed, List<String> keys) {
-        super(seed, Workload.STARTED_EARLY, Sabotage.NONE, 3, 8);
+        super(seed, Workload.STARTED_EARLY, 3);
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
         keys.forEach(tables::create);
     }
@@ -39,19 +38,8 @@ final class SteadyCalls extends Simulation {
         return checkPromises(_ -> 0);
     }
 
-    @Override
-    void compute(SimulatedNode node) {
-        time.sleep(network.upTo(TURN));
-    }
-
-    @Override
-    boolean looksDown(ShardId shard) {
-        return false;
-    }
-
     private void tick() {
-        tickNodes();
-        network.shards().forEach(shard -> nodes[shard.value() % nodes.length].review(tables.live(shard, true)));
+        tickNodesAndHomes();
         boolean isOver = time.nanos() > lastSend.plusSeconds(5).toNanos()
                 && record.unfinishedCount() == 0
                 && tables.stagedKeys().isEmpty()
