@@ -704,6 +704,7 @@ paths:
         - {name: after, in: query, schema: {type: string}}
         - {name: before, in: query, schema: {type: string}}
         - {name: one_key, in: query, schema: {type: string}}
+        - {name: here_only, in: query, schema: {type: string}}
       responses:
         "200":
           description: Its form belongs to the command of the same release
@@ -725,11 +726,24 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/backup/absent/{bucket}:
+    get:
+      operationId: describe_key
+      summary: The state of a key, which `restore --prefix` names in its write
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: restore_absent
       summary: Write an object with its ETag if its key is absent, and fire no trigger
       parameters:
         - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: version, in: query, schema: {type: string}}
+        - {name: next_version, in: query, schema: {type: string}}
       requestBody:
         required: true
         description: One line of JSON, and then the bytes
@@ -764,6 +778,40 @@ paths:
         - {name: last_deleted, in: query, schema: {type: string}}
         - {name: version_id, in: query, schema: {type: string}}
         - {name: replaces, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/uncopied/{bucket}:
+    get:
+      operationId: describe_overridden
+      summary: A page of the keys that were deleted or displaced under an origin
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: restore_delete
+      summary: Remember an absent key of a restored bucket as deleted under its origin
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+      responses:
+        "204": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: copy_from_origin
+      summary: Copy one object from the origin, and say why if that fails
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
       responses:
         "200":
           description: Its form belongs to the command of the same release
