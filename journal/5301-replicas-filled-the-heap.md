@@ -12,7 +12,7 @@
 | A message for each follower, which is held for as long as it is away | 1 MiB, in three copies while it is sent |
 | A whole segment for each entry that is not cached | 1 MiB |
 
-**Fix.** All logs share a twentieth of the heap, and at least 20 MiB, in equal parts (`LogMemory`). A log caches only its latest entries, reads others singly, and indexes an entry in four bytes.
+**Fix.** All logs share 3% of the heap, and at least 20 MiB, in equal parts (`LogMemory`). A log caches only its latest entries, reads others singly, and indexes an entry in four bytes.
 Messages, the backlog, and the log that is kept for an absent peer each fit that part. Long logs are opened one at a time, since Ratis first builds its own index.
 
 The map now has each node's `memory`, and no shard splits while a holder has 40 replicas for each GiB. Repairs and drains ignore that, since a missing copy is worse.
@@ -25,4 +25,4 @@ The map now has each node's `memory`, and no shard splits while a holder has 40 
 
 **Tests.** `LogMemoryTest`, and `BalancingTest.shardsOverTheirLimitsSplitOnlyAsFarAsTheirHoldersHaveMemory`. The case then wrote all of its 750 MiB, and each node held about 930 MiB.
 
-**Cost.** Nodes of over 1.2 GiB have up to 5% less for their other budgets. A node of 1 GiB with 13 replicas keeps 53,000 entries of each log for an absent peer, and kept 131,072. The map's format has a new field.
+**Cost.** Nodes of over 2 GiB have up to 3% less for their other budgets. At first logs had a twentieth of the heap, which by calculation left a node of 2 GiB only 10 MiB beside the largest function. A node of 1 GiB with 13 replicas keeps 53,000 entries of each log for an absent peer, and kept 131,072. The map's format has a new field.

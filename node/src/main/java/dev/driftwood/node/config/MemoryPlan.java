@@ -24,7 +24,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
     /** Even the smallest node has a dozen logs or two. */
     private static final long LEAST_LOG_BYTES = 20 << 20;
 
-    private static final int HEAP_OVER_LOGS = 20;
+    /** Logs get more only above 2 GiB, since a node of that size has just enough for the largest function. */
+    private static final int HEAP_OVER_LOGS = 34;
 
     /** A collector that has no room runs all the time, and finds no place for a large array. */
     private static final double BUDGETED_SHARE_OF_HEAP = 0.8;

@@ -49,6 +49,14 @@ class MemoryPlanTest {
     }
 
     @Test
+    void aNodeOfTwoGibHasRoomForTheLargestFunctionAndItsCode() {
+        var plan = new MemoryPlan(2048 * MIB, 676 * MIB);
+
+        // One call may have 85% of that budget.
+        assertThat(plan.bytesFor(MemoryShare.FUNCTIONS) * 85 / 100).isGreaterThan(530 * MIB);
+    }
+
+    @Test
     void aNodeOfOneGibAdmitsSixtyFourUploads() {
         var plan = new MemoryPlan(1024 * MIB, 327 * MIB);
 
