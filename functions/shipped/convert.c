@@ -80,6 +80,16 @@ static void encode(void) {
   save_media(name_of_part(dw_arg_string("parts"), number), &packed);
 }
 
+// One write would take a node four times its size in memory. Pieces are uploaded in turn, and are still committed as one object.
+static void save_in_pieces(const char *key, const buffer *file) {
+  enum { PIECE_BYTES = 2 << 20 };
+  buffer first = *file;
+  first.length = FFMIN(file->length, PIECE_BYTES);
+  save_media(key, &first);
+  for (size_t at = first.length; at < file->length; at += PIECE_BYTES)
+    dw_append_blind(key, file->bytes + at, FFMIN(file->length - at, PIECE_BYTES));
+}
+
 static void join(void) {
   // Having looked at the source, this step cannot replace what was made from a later version of it.
   dw_info source;
@@ -101,7 +111,7 @@ static void join(void) {
   }
   made.encoded = muxer_finish(file);
   printf("\"width\": %d, \"height\": %d, \"frames\": %d, \"bytes\": %zu", made.width, made.height, made.frames, made.encoded.length);
-  save_media(dw_arg_string("output"), &made.encoded);
+  save_in_pieces(dw_arg_string("output"), &made.encoded);
 }
 
 // ---- The root ----

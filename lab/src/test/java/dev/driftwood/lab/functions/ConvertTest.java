@@ -122,6 +122,22 @@ class ConvertTest extends NumberedClips {
     }
 
     @Test
+    void aLargeFileIsWrittenInPiecesSoThatNoNodeHoldsCopiesOfAllOfIt() {
+        bench.ffmpeg(
+                "-f lavfi -i testsrc2=s=320x180:r=25:d=40,noise=alls=90:allf=t -c:v libx264 -preset ultrafast -crf 30 -pix_fmt yuv420p clip.mp4");
+        var ran = bench.runWorkflow("convert", "'source': 'b/clip.mp4', 'output': 'b/out.mp4', 'max_side': 320");
+
+        assertThat(ran.result().path("bytes").asInt())
+                .isEqualTo(bench.read("out.mp4").length)
+                .isGreaterThan(2 << 20);
+        assertThat(ran.effects())
+                .filteredOn(effect ->
+                        effect instanceof Effect.Mutation && effect.key().equals("b/out.mp4"))
+                .allMatch(effect -> ((Effect.Mutation) effect).bytes().size() <= 2 << 20);
+        assertThat(bench.ffprobe("out.mp4", "frame=width,height").lines()).hasSize(1000);
+    }
+
+    @Test
     void badArgumentsAreNamed() {
         convert("absent", "").assertFailedWithoutWriting("not_found", "b/absent");
         convert("clip", ", 'lufs': 3").assertFailedWithoutWriting("bad_arguments", "lufs");
