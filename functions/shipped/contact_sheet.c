@@ -53,7 +53,8 @@ int main(void) {
   check_output();
   const picture_encoder *encoder = encoder_for_output(dw_outline(), dw_arg_string_or("format", NULL), ENCODERS);
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_TILE_SIDE)};
-  rendition tile = {.framing = framing, .intermediate_maker = dw_arg_boolean_or("direct", false) ? NULL : "thumbnail"};
+  bool is_direct = dw_arg_boolean_or("direct", false) || encoder->is_lossless;
+  rendition tile = {.framing = framing, .intermediate_maker = is_direct ? NULL : "thumbnail"};
   dw_live_state live = dw_live_state_fill();
 
   album album = {read_list(source), tile};

@@ -6,7 +6,7 @@
 // libaom's speed goes from 0 to 9, and its quantiser from 0, which is lossless, to 63.
 enum { SPEED = 8, COARSEST_QUANTISER = 63, USUAL_QUALITY = 65 };
 
-const picture_encoder AVIF_ENCODER = {"avif", "image/avif", USUAL_QUALITY, avif_encode};
+const picture_encoder AVIF_ENCODER = {"avif", "image/avif", USUAL_QUALITY, .encode = avif_encode};
 
 static void check(avifResult result) {
   if (result != AVIF_RESULT_OK) dw_fail("encoder_failed", "the AVIF encoder failed: %s", avifResultToString(result));

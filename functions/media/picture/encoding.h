@@ -9,6 +9,7 @@ typedef struct {
   const char *name, *content_type;
   int usual_quality;
   buffer (*encode)(picture *self, int quality);
+  bool is_lossless;  // At every quality.
 } picture_encoder;
 
 // A module links only those that it names. AVIF's is by far the largest.

@@ -86,10 +86,9 @@ static bool has_enough_detail(preamble source, const framing *wanted) {
 static bool serves(preamble source, const rendition renditions[], int count) {
   for (const rendition *one = renditions; one < renditions + count; one++) {
     // At a higher quality, the intermediate's own losses would be the larger part.
-    if (one->intermediate_maker == NULL || (one->encoder != NULL && one->quality > one->encoder->usual_quality) ||
-        one->quality > DEFAULT_QUALITY || !has_enough_detail(source, &one->framing)) {
-      return false;
-    }
+    bool is_fine = one->quality > DEFAULT_QUALITY ||
+                   (one->encoder != NULL && (one->encoder->is_lossless || one->quality > one->encoder->usual_quality));
+    if (one->intermediate_maker == NULL || is_fine || !has_enough_detail(source, &one->framing)) return false;
   }
   return true;
 }

@@ -12,7 +12,7 @@
 enum { FRAME_MARKER = 0xC0, CODES_MARKER = 0xC4, START_MARKER = 0xD8, SCAN_MARKER = 0xDA, STEPS_MARKER = 0xDB };
 enum { BAND_ROWS = 2 * DCTSIZE };
 
-const picture_encoder JPEG_ENCODER = {"jpeg", "image/jpeg", DEFAULT_QUALITY, jpeg_encode};
+const picture_encoder JPEG_ENCODER = {"jpeg", "image/jpeg", DEFAULT_QUALITY, .encode = jpeg_encode};
 
 #define APPEND(to, ...) buffer_append(to, (uint8_t[]){__VA_ARGS__}, sizeof((uint8_t[]){__VA_ARGS__}))
 

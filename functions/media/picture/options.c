@@ -196,8 +196,8 @@ static edits read_edits(const dw_json *options) {
                 .extends = is_placed || is_true(options, "extend")};
   if (is_placed) {
     const dw_json *place = outline_of(options, "extend", DW_OBJECT);
-    DW_ALLOW_ARGS_IN(place, "gravity", "offset");
-    self.position = read_gravity(place);
+    DW_ALLOW_ARGS_IN(place, "gravity", "offset", "focus");
+    self.position = read_anchor(place, false);
   }
   read_padding(options, self.padding);
   self.has_background = read_background(options, self.background);

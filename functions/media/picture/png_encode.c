@@ -6,7 +6,7 @@
 // zlib's effort goes from 1 to 9. On photographs its default of 6 takes three times as long, for a few percent.
 enum { EFFORT = 3 };
 
-const picture_encoder PNG_ENCODER = {"png", "image/png", 100, png_encode};
+const picture_encoder PNG_ENCODER = {"png", "image/png", 100, png_encode, .is_lossless = true};
 
 static int take_output(spng_ctx *png, void *encoded, void *bytes, size_t count) {
   (void)png;

@@ -12,7 +12,7 @@
 // libwebp's effort goes from 0 to 6. Its default of 4 takes over twice as long, for a few percent.
 enum { EFFORT = 2, MAX_PLAYS = 0xFFFF };
 
-const picture_encoder WEBP_ENCODER = {"webp", "image/webp", DEFAULT_QUALITY, webp_encode};
+const picture_encoder WEBP_ENCODER = {"webp", "image/webp", DEFAULT_QUALITY, .encode = webp_encode};
 
 static WebPConfig config_for(int quality) {
   WebPConfig config;

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a thumbnail is made of while intermediates are on, and what it loses by that. */
@@ -71,6 +72,19 @@ class IntermediatePicturesTest {
     @ValueSource(strings = {"photo.jpg", "unnamed"})
     void soIsAJpegWhateverItsName(String source) {
         assertThat(usesIntermediate(source, "'max_side': 320")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"thumbnail, photo.heic, quality, 80", "contact_sheet, list.json, live_state_kib, 0"})
+    void soIsALosslessResult(String function, String source, String option, int value) {
+        direct.shell("echo '[\"b/photo.heic\"]' >list.json");
+        String arguments = "'source': 'b/%s', 'max_side': 320, '%s': %d, 'output': ".formatted(source, option, value);
+
+        direct.run(function, arguments + "'b/direct.png'").printed();
+        reusing.run(function, arguments + "'b/reusing.png'").printed();
+
+        assertThat(Arrays.mismatch(direct.read("reusing.png"), direct.read("direct.png")))
+                .isEqualTo(-1);
     }
 
     @Test

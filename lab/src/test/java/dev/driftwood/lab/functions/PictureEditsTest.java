@@ -58,6 +58,7 @@ class PictureEditsTest {
             'flip': 'vertical', 'width': 360, 'height': 90, 'fit': 'cover', 'gravity': 'north' | -flip -crop 360x90+0+0
             'max_side': 180, 'extend': true                                | -resize 180 -background none -extent 180x180+0-30
             'max_side': 400, 'extend': {'gravity': 'southeast'}, 'background': '#888' | -background '#888' -extent 400x400-40-160
+            'max_side': 400, 'extend': {'focus': [0.5, 0.4]}, 'background': '#888' | -background '#888' -extent 400x400-20-40
             'width': 90, 'dpr': 2, 'padding': [1, 2, 3, 4], 'background': 'a0b0c0' | -resize 180 -background '#a0b0c0' -extent 188x132-2-4
             'padding': 6                                                   | -background none -extent 372x252-6-6
             'watermark': {'source': 'b/logo.png', 'gravity': 'southeast', 'offset': [10, -10]} | logo.png -geometry +290+210 -composite
