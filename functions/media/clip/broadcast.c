@@ -2,6 +2,7 @@
 
 #include "clip/frame_header.h"
 #include "clip/frame_order.h"
+#include "clip/length.h"
 
 // At the highest bit rate of a camcorder, this is over half a second, within which every track has begun.
 enum { SEARCHED_BYTES = 2 << 20 };
@@ -397,7 +398,7 @@ broadcast_length broadcast_measure(container *file) {
   if (first.time != AV_NOPTS_VALUE && !is_joined) length = FFMAX(lacks_times ? length : 0, shown_end - first.time);
   int64_t measured_ms = av_rescale_q(length, file->track->time_base, (AVRational){1, 1000});
   if (is_joined) return (broadcast_length){measured_ms, true};
-  return (broadcast_length){.ms = measured_ms > 0 ? FFMAX(measured_ms, longest_sound_ms(file, first.time)) : container_declared_ms(file)};
+  return (broadcast_length){.ms = measured_ms > 0 ? FFMAX(measured_ms, longest_sound_ms(file, first.time)) : declared_length_ms(file, declared_start_us(file, file->track))};
 }
 
 // Such an encoder names itself in user data, as in "DivX503b1393p".

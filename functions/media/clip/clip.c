@@ -2,13 +2,16 @@
 
 #include <libavutil/dovi_meta.h>
 
+#include "clip/crop.h"
 #include "clip/decoder.h"
-#include "clip/descriptions.h"
 #include "clip/video_planes.h"
 #include "picture/framing.h"
 
 // This profile of Dolby Vision has a colour space of its own. The others are also plain HDR10, HLG or SDR.
 enum { DOLBY_VISION_ONLY_PROFILE = 5 };
+
+// Proportions that differ by less, as those of 1920 x 1088 and 854 x 480 do from 16:9, count as one.
+static const double LEAST_CHANGE_OF_PROPORTION = 0.02;
 
 // An encoder of video needs a whole macroblock.
 enum { LEAST_PLANES_SIDE = 16 };
@@ -17,11 +20,12 @@ struct clip {
   container file;
   timeline timeline;
   excerpt_decoder decoding;
-  recolouring *recolouring;
+  kept_recolouring colours;
   int64_t at_ms;
   int frames_taken;  // Of the excerpt that is being decoded.
   int frames_given;
   int width, height;  // Of the first picture given, before it was turned upright.
+  double proportion;  // Of its frame as shown: the width over the height.
   bool is_size_fixed;
 };
 
@@ -40,7 +44,7 @@ clip *clip_open(reader source) {
   container_open(&self->file, source, "an MP4, MOV, WebM, AVI or MPEG clip, or a motion photo");
   container_select_decodable(&self->file, AVMEDIA_TYPE_VIDEO, find_video_decoder);
   complete_frame_size(&self->file);
-  read_clean_aperture(&self->file);
+  read_crop(&self->file);
   const AVStream *track = self->file.track;
   require_decodable_size(&source, track->codecpar->width, track->codecpar->height, MAX_FRAME_PIXELS);
   const AVDOVIDecoderConfigurationRecord *dolby = (const void *)track_side_data(track, AV_PKT_DATA_DOVI_CONF);
@@ -68,7 +72,7 @@ static void replace_excerpts(clip *self, excerpt *first) {
 
 void clip_close(clip *self) {
   replace_excerpts(self, NULL);
-  recolouring_free(self->recolouring);
+  recolouring_free(self->colours.made);
   timeline_close(&self->timeline);
   container_close(&self->file);
   free(self);
@@ -102,7 +106,10 @@ static AVFrame *decode_next(clip *self, const framing *framing, wanted_frame tim
   times[1] = self->frames_taken < excerpt->wanted_count ? excerpt->wanted[self->frames_taken]
              : excerpt->next != NULL                    ? excerpt->next->wanted[0]
                                                         : (wanted_frame){.at_ms = excerpt->end_ms, excerpt->end_ms * TICKS_PER_MS};
-  return decode_until(&self->decoding, times->pts, framing);
+  AVFrame *frame = decode_until(&self->decoding, times->pts, framing);
+  AVRational pixel = excerpt->wanted[self->frames_taken - 1].pixel;
+  if (pixel.num > 0) frame->sample_aspect_ratio = pixel;
+  return frame;
 }
 
 // The plan is made for square pixels, as a player shows them, and then put back into stored ones.
@@ -115,15 +122,33 @@ static resizing plan_for(const container *file, frame_shape shape, const framing
   return plan;
 }
 
-// A clip from a video call may change its size on the way.
-static resizing with_first_size(clip *self, resizing plan) {
-  if (self->frames_given++ == 0 && !self->is_size_fixed) {
-    self->width = plan.width;
-    self->height = plan.height;
-  }
-  plan.width = self->width;
-  plan.height = self->height;
+static double proportion_of(const container *file, frame_shape shape) {
+  aperture shown = aperture_of(file, shape);
+  return shown.width * av_q2d(shape.pixel) / shown.height;
+}
+
+static void keep_size(clip *self, frame_shape shape, resizing plan) {
+  self->width = plan.width;
+  self->height = plan.height;
+  self->proportion = proportion_of(&self->file, shape);
+}
+
+// A clip may change its size and its shape on the way, as when a phone is turned. The sides of the result are multiples of `step`.
+static resizing within_first_size(clip *self, frame_shape shape, resizing plan, int step) {
+  if (self->frames_given++ == 0 && !self->is_size_fixed) keep_size(self, shape, plan);
+  double widening = proportion_of(&self->file, shape) / self->proportion;
+  if (fabs(widening - 1) < LEAST_CHANGE_OF_PROPORTION) widening = 1;
+  plan.width = step * fmax(1, round(self->width * fmin(1, widening) / step));
+  plan.height = step * fmax(1, round(self->height / fmax(1, widening) / step));
   return plan;
+}
+
+// They are black, unless the frame has transparency.
+static void add_bars(const clip *self, picture *frame) {
+  int across = self->width - frame->width, down = self->height - frame->height;
+  if (across == 0 && down == 0) return;
+  const int margins[SIDES] = {across / 2, down / 2, across - across / 2, down - down / 2};
+  picture_pad(frame, margins, frame->layout == RGBA ? NULL : (const uint8_t[RGB]){0});
 }
 
 static const AVFrame *alpha_of(const clip *self, const AVFrame *frame) {
@@ -137,8 +162,10 @@ bool clip_next(clip *self, const framing *framing, clip_frame *result) {
   if (frame == NULL) return false;
   result->at_ms = times[0].at_ms;
   result->duration_ms = FFMAX(1, times[1].at_ms - (self->frames_given == 0 ? self->at_ms : result->at_ms));
-  resizing plan = with_first_size(self, plan_for(&self->file, shape_of_frame(&self->file, frame), framing));
+  frame_shape shape = shape_of_frame(&self->file, frame);
+  resizing plan = within_first_size(self, shape, plan_for(&self->file, shape, framing), 1);
   result->picture = frame_to_picture(&self->file, frame, alpha_of(self, frame), plan);
+  add_bars(self, &result->picture);
   av_frame_free(&frame);
   picture_turn_upright(&result->picture, track_orientation(self->file.track));
   return true;
@@ -157,9 +184,8 @@ frame_size clip_planes_size(const container *file, frame_shape shape, int max_si
 }
 
 void clip_fix_planes_size(clip *self, int max_side) {
-  resizing plan = plan_for_planes(&self->file, read_frame_shape(&self->file), &(framing){.max_side = max_side});
-  self->width = plan.width;
-  self->height = plan.height;
+  frame_shape shape = read_frame_shape(&self->file);
+  keep_size(self, shape, plan_for_planes(&self->file, shape, &(framing){.max_side = max_side}));
   self->is_size_fixed = true;
 }
 
@@ -169,9 +195,11 @@ bool clip_next_planes(clip *self, const framing *framing, clip_planes *result) {
   if (frame == NULL) return false;
   result->start = times[0].at_ticks;
   result->end = times[1].at_ticks;
-  resizing plan = with_first_size(self, plan_for_planes(&self->file, shape_of_frame(&self->file, frame), framing));
-  frame_to_planes(&self->file, frame, alpha_of(self, frame), plan, &self->recolouring, result->planes);
+  frame_shape shape = shape_of_frame(&self->file, frame);
+  resizing plan = within_first_size(self, shape, plan_for_planes(&self->file, shape, framing), 2);
+  frame_to_planes(&self->file, frame, alpha_of(self, frame), plan, &self->colours, result->planes);
   av_frame_free(&frame);
+  add_bars_to_planes(result->planes, self->width, self->height);
   for (int c = 0; c < RGB; c++) picture_turn_upright(&result->planes[c], track_orientation(self->file.track));
   return true;
 }

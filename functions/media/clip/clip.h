@@ -35,7 +35,8 @@ const excerpt *clip_choose_excerpt(clip *self, sampling *part, bool from_keyfram
 
 int clip_frame_count(const clip *self);
 
-// Gives the excerpt's next frame, whose picture the caller frees. All have the size of the first. False at the end.
+// Gives the excerpt's next frame, whose picture the caller frees. All have the size of the first, with bars if their shape is
+// another. False at the end.
 bool clip_next(clip *self, const framing *framing, clip_frame *frame);
 
 // The same for an encoder of video: Y, and Cb and Cr of half its width and height, in BT.709 and the limited range.

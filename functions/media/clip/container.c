@@ -130,7 +130,7 @@ bool container_is(const container *self, const char *demuxer) {
   return av_match_name(demuxer, self->demuxer->iformat->name);
 }
 
-static bool is_playable(const AVStream *track, enum AVMediaType type) {
+bool track_is_playable(const AVStream *track, enum AVMediaType type) {
   return track->codecpar->codec_type == type && !(track->disposition & AV_DISPOSITION_ATTACHED_PIC);
 }
 
@@ -142,7 +142,7 @@ AVStream *container_find_track(const container *self, enum AVMediaType type, dec
     enum AVCodecID codec = track->codecpar->codec_id;
     bool is_decodable = find_decoder == NULL ? codec != AV_CODEC_ID_NONE : find_decoder(codec) != NULL;
     int rank = 2 * is_decodable + ((track->disposition & AV_DISPOSITION_DEFAULT) != 0);
-    if (is_playable(track, type) && rank > best_rank) {
+    if (track_is_playable(track, type) && rank > best_rank) {
       best = track;
       best_rank = rank;
     }
@@ -248,8 +248,7 @@ static bool is_cut_avi(container *self) {
   return at > self->stream.end;
 }
 
-// The next packet of the selected track or of the other one.
-static bool read_either(container *self, const AVStream *other, AVPacket *packet) {
+bool container_read_either(container *self, const AVStream *other, AVPacket *packet) {
   bool is_mp4 = container_is(self, "mov"), is_avi = container_is(self, "avi");
   do {
     av_packet_unref(packet);
@@ -264,42 +263,13 @@ static bool read_either(container *self, const AVStream *other, AVPacket *packet
   return true;
 }
 
-bool container_read(container *self, AVPacket *packet) { return read_either(self, self->track, packet); }
+bool container_read(container *self, AVPacket *packet) { return container_read_either(self, self->track, packet); }
 
 void container_peek(container *self, int64_t at, uint8_t *to, int count) {
   memset(to, 0, count);
   self->source.position = at;
   reader_read(&self->source, to, av_clip64(self->stream.end - at, 0, count));
 }
-
-int64_t container_declared_ms(const container *self) {
-  int64_t longest = 0;
-  for (unsigned i = 0; i < self->demuxer->nb_streams; i++) {
-    const AVStream *track = self->demuxer->streams[i];
-    if (track->duration > 0 && (is_playable(track, AVMEDIA_TYPE_VIDEO) || is_playable(track, AVMEDIA_TYPE_AUDIO))) {
-      longest = FFMAX(longest, av_rescale_q(track->duration, track->time_base, (AVRational){1, 1000}));
-    }
-  }
-  return longest > 0 || self->demuxer->duration <= 0 ? longest : av_rescale(self->demuxer->duration, 1000, AV_TIME_BASE);
-}
-
-time_span container_measure(container *self) {
-  AVStream *sound = container_find_track(self, AVMEDIA_TYPE_AUDIO, NULL) ?: self->track;
-  sound->discard = AVDISCARD_DEFAULT;
-  AVPacket *packet = av_packet_alloc();
-  time_span span = {INT64_MAX, INT64_MIN};
-  while (read_either(self, sound, packet)) {
-    if (packet->pts == AV_NOPTS_VALUE) continue;
-    AVRational unit = self->demuxer->streams[packet->stream_index]->time_base;
-    span.start_us = FFMIN(span.start_us, av_rescale_q(packet->pts, unit, AV_TIME_BASE_Q));
-    span.end_us = FFMAX(span.end_us, av_rescale_q(av_sat_add64(packet->pts, packet->duration), unit, AV_TIME_BASE_Q));
-  }
-  av_packet_free(&packet);
-  container_select(self, self->track);
-  return span;
-}
-
-int64_t span_ms(time_span span) { return av_rescale(FFMAX(0, av_sat_sub64(span.end_us, span.start_us)), 1, 1000); }
 
 const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type) {
 #if LIBAVFORMAT_VERSION_MAJOR < 61

@@ -13,6 +13,9 @@
 // Opus is always decoded at this rate.
 enum { OPUS_RATE = 48000 };
 
+// A recording may begin between two keyframes.
+enum { MAX_PACKETS_BEFORE_KEYFRAME = 1000 };
+
 typedef struct {
   reader source;
   byte_range stream;  // The part of the object that the demuxer sees.
@@ -22,7 +25,8 @@ typedef struct {
   // Up to this place in the object, a FLAC or Ogg file is known to be one stream. That is far enough to seek to any time
   // up to `searched_time`. Both are 0 before the first seek.
   int64_t searched_end, searched_time;
-  double margins[SIDES];  // The fractions of a stored frame that are not shown. They are 0 until read_clean_aperture.
+  double margins[SIDES];  // The fractions of a stored frame that are not shown. They are 0 until read_crop.
+  AVRational cropped_pixel;  // Its width to its height, if the size for showing is stated of what those leave. Otherwise zeros.
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.
@@ -47,8 +51,10 @@ void container_close(container *self);
 // Whether it is read by the FFmpeg demuxer of this name, such as "mov" or "matroska".
 bool container_is(const container *self, const char *demuxer);
 
-// The track of this type that a player would choose, or NULL. Cover art does not count as video. Tracks that can be
-// decoded come first, unless `find_decoder` is NULL.
+// Cover art does not count as video.
+bool track_is_playable(const AVStream *track, enum AVMediaType type);
+
+// The track of this type that a player would choose, or NULL. Tracks that can be decoded come first, unless `find_decoder` is NULL.
 AVStream *container_find_track(const container *self, enum AVMediaType type, decoder_finder *find_decoder);
 
 // From now on, only this track is read.
@@ -74,22 +80,11 @@ void container_ignore_edits(container *self);
 // Reads the selected track's next packet. False at the end.
 bool container_read(container *self, AVPacket *packet);
 
+// The same for the selected track and another, which must not be discarded.
+bool container_read_either(container *self, const AVStream *other, AVPacket *packet);
+
 // Copies bytes of the object, and leaves the reader after them. What lies beyond the stream reads as zeros.
 void container_peek(container *self, int64_t at, uint8_t *to, int count);
-
-// How long the header says that the longest track lasts, or 0 if it does not say.
-int64_t container_declared_ms(const container *self);
-
-// On the clock that a clip's tracks share.
-typedef struct {
-  int64_t start_us, end_us;
-} time_span;
-
-int64_t span_ms(time_span span);
-
-// A browser's recorder, or a program that wrote to a pipe, never went back to put the length in the header. This reads the rest of
-// the selected track, and of the sound, which may outlast it.
-time_span container_measure(container *self);
 
 // A block of the track's side data, or NULL.
 const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type);

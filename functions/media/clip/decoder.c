@@ -4,6 +4,8 @@
 
 #include "clip/alpha.h"
 #include "clip/frame_header.h"
+#include "clip/mpeg2_changes.h"
+#include "clip/nal_units.h"
 #include "clip/own_decoding.h"
 #include "io/ffmpeg.h"
 #include "picture/framing.h"
@@ -86,6 +88,8 @@ static void start_ffmpeg(excerpt_decoder *self) {
   const AVCodecParameters *track = self->file->track->codecpar;
   const excerpt *excerpt = self->excerpt;
   self->packets_sent = self->top_layer = 0;
+  self->is_draining = false;
+  hide_changes_of_shape(self->file, self->excerpt);
   for (int i = 0; i < excerpt->packet_count; i++) {
     self->top_layer = FFMAX(self->top_layer, temporal_layer(self, excerpt->packets[i]));
   }
@@ -158,10 +162,13 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
   if (avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_INTRA_ONLY) {
     while (self->packets_sent < excerpt->packet_count && !excerpt_wants(excerpt, excerpt->packets[self->packets_sent])) self->packets_sent++;
   }
+  self->is_draining = !self->is_draining && self->packets_sent > 0 && may_start_anew(codec, excerpt, self->packets_sent);
+  if (self->is_draining) return check_decoder(self, self->decoder, avcodec_send_packet(self->decoder, NULL));
   AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
   if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC)) {
     bool may_skip = !excerpt_wants(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
     self->decoder->skip_frame = may_skip ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
+    if (!may_skip || read_frame_header(self->file->track->codecpar, packet).is_reference) refuse_zeros_in_slices(self->file, packet);
     if (self->packets_sent == excerpt->packet_count && shrinks_by_half(self, framing)) {
       self->decoder->skip_loop_filter = AVDISCARD_ALL;
     }
@@ -177,7 +184,7 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
 AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing) {
   if (self->own == NULL && self->decoder == NULL) {
     require_decodable(self);
-    self->own = plan_own_decoding(self->file->track->codecpar, self->excerpt, shrinks_by_half(self, framing));
+    self->own = plan_own_decoding(self->file, self->excerpt, shrinks_by_half(self, framing));
   }
   AVFrame *frame = self->own == NULL ? NULL : decode_own(self->own, self->file, self->excerpt, time);
   if (frame != NULL) return frame;
@@ -188,6 +195,10 @@ AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framin
     int status = avcodec_receive_frame(self->decoder, frame);
     if (status == AVERROR(EAGAIN)) {
       feed_decoder(self, framing);
+      continue;
+    }
+    if (status == AVERROR_EOF && self->is_draining) {
+      avcodec_flush_buffers(self->decoder);
       continue;
     }
     if (status == AVERROR_EOF) container_fail_corrupt(self->file, "that frame cannot be rebuilt from its keyframe");

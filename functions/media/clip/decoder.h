@@ -23,6 +23,7 @@ typedef struct {
   AVCodecContext *alpha_decoder;  // NULL until a frame has transparency.
   AVFrame *alpha;                 // The latest that it gave.
   int packets_sent;
+  bool is_draining;  // It has been told that there are no more packets, although there are. See clip/mpeg2_changes.h.
   int top_layer;  // The highest temporal layer in the excerpt.
 } excerpt_decoder;
 

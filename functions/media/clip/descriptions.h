@@ -9,5 +9,5 @@ void restore_frame_sizes(container *file);
 // Of the selected track. Clips that were joined may each have their own.
 int count_descriptions(container *file);
 
-// Sets the file's margins to what the selected track's `clap` box leaves out. One that reaches beyond the frame is ignored.
-void read_clean_aperture(container *file);
+// The contents of a box in the selected video track's first description. It moves the reader.
+byte_range find_in_description(container *file, const char *name);

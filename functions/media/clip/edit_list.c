@@ -30,9 +30,9 @@ static byte_range find_list(reader *source, byte_range movie, uint32_t id) {
   return box_find(source, box_find(source, track, "edts"), "elst");
 }
 
-static edit_list read_pieces(container *file) {
+static edit_list read_pieces(container *file, const AVStream *track) {
   reader *source = &file->source;
-  byte_range movie = file->movie, list = find_list(source, movie, file->track->id);
+  byte_range movie = file->movie, list = find_list(source, movie, track->id);
   int units = number_after_times(source, box_find(source, movie, "mvhd"));
   if (box_is_empty(list) || units <= 0) return (edit_list){0};
   int time_bytes = box_enter(source, list);
@@ -45,7 +45,7 @@ static edit_list read_pieces(container *file) {
     source->position += 4;
     if (start == PAUSE && self.count == 0) continue;
     elapsed += FFMIN(length, (uint64_t)MAX_TIME);
-    int64_t until = av_clip64(av_rescale_q(elapsed, (AVRational){1, units}, file->track->time_base), shown_at, INT64_MAX / 4);
+    int64_t until = av_clip64(av_rescale_q(elapsed, (AVRational){1, units}, track->time_base), shown_at, INT64_MAX / 4);
     self.is_cut_up |= self.count > 0 && until > shown_at;
     if (start >= 0 && start <= INT64_MAX / 4 && until > shown_at) {
       self.pieces[self.count++] = (piece){shown_at, start, start + until - shown_at};
@@ -55,9 +55,9 @@ static edit_list read_pieces(container *file) {
   return self;
 }
 
-edit_list edit_list_read(container *file) {
+edit_list edit_list_read(container *file, const AVStream *track) {
   int64_t demuxers_position = file->source.position;
-  edit_list self = container_is(file, "mov") ? read_pieces(file) : (edit_list){0};
+  edit_list self = container_is(file, "mov") ? read_pieces(file, track) : (edit_list){0};
   file->source.position = demuxers_position;
   return self;
 }

@@ -16,5 +16,5 @@ typedef struct {
   bool is_cut_up;  // Whether another piece or a pause follows the first piece.
 } edit_list;
 
-// Of the selected track. It has no pieces if the track has no such list.
-edit_list edit_list_read(container *file);
+// It has no pieces if the track has no such list.
+edit_list edit_list_read(container *file, const AVStream *track);

@@ -211,10 +211,15 @@ static void complete_colour_description(AVFrame *frame, const AVCodecParameters 
   if (frame->color_trc == AVCOL_TRC_UNSPECIFIED) frame->color_trc = track->color_trc;
 }
 
-// NULL if it needs none.
-static tone_mapping *mapping_for(const container *file, const AVFrame *frame) {
-  if (!needs_tone_mapping(frame->color_primaries, frame->color_trc)) return NULL;
-  return tone_mapping_new(frame->color_primaries, frame->color_trc, peak_light_or(frame_peak_light(frame), track_peak_light(file->track)));
+frame_colours colours_of_frame(const container *file, AVFrame *frame) {
+  complete_colour_description(frame, file->track->codecpar);
+  colour_standard standard = standard_of(file, frame, frame->colorspace);
+  if (!needs_tone_mapping(frame->color_primaries, frame->color_trc)) return (frame_colours){.standard = standard};
+  return (frame_colours){standard, frame->color_primaries, frame->color_trc, peak_light_or(frame_peak_light(frame), track_peak_light(file->track))};
+}
+
+tone_mapping *tone_mapping_for(frame_colours colours) {
+  return needs_tone_mapping(colours.primaries, colours.transfer) ? tone_mapping_new(colours.primaries, colours.transfer, colours.peak) : NULL;
 }
 
 picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan) {
@@ -222,9 +227,9 @@ picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *a
   if ((format->flags & AV_PIX_FMT_FLAG_PAL) || (format->nb_components > 1 && !(format->flags & AV_PIX_FMT_FLAG_PLANAR))) {
     dw_fail("bad_media", "%s is unsupported: its pixels are %s", file->source.key, format->name);
   }
-  complete_colour_description(frame, file->track->codecpar);
-  colour_standard standard = standard_of(file, frame, frame->colorspace);
-  tone_mapping *mapping = mapping_for(file, frame);
+  frame_colours colours = colours_of_frame(file, frame);
+  colour_standard standard = colours.standard;
+  tone_mapping *mapping = tone_mapping_for(colours);
   if (alpha != NULL && (alpha->width != frame->width || alpha->height != frame->height)) {
     container_fail_corrupt(file, "its alpha has another size than its colours");
   }
@@ -235,9 +240,4 @@ picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *a
                                      : convert_plain(frame, standard, plan);
   free(mapping);
   return result;
-}
-
-recolouring *recolouring_for(const container *file, AVFrame *frame) {
-  complete_colour_description(frame, file->track->codecpar);
-  return recolouring_new(standard_of(file, frame, frame->colorspace), mapping_for(file, frame));
 }

@@ -10,7 +10,17 @@
 // taken from the container's selected track. `alpha` is NULL if it is opaque.
 picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan);
 
-recolouring *recolouring_for(const container *file, AVFrame *frame);
+// All that decides how a frame's samples become colours. The last three are zeros unless it needs tone mapping.
+typedef struct {
+  colour_standard standard;
+  int primaries, transfer;
+  peak_light peak;
+} frame_colours;
+
+frame_colours colours_of_frame(const container *file, AVFrame *frame);
+
+// NULL if they need none.
+tone_mapping *tone_mapping_for(frame_colours colours);
 
 // One plane of a frame. Samples of more than 8 bits take two bytes each.
 typedef struct {

@@ -35,11 +35,15 @@ const uint8_t *first_unit(const AVPacket *packet, bool is_wanted(const uint8_t *
   return unit;
 }
 
-// A packet is a series of NAL units, each after its length or a start code. At least two bytes of the result can be read.
-static const uint8_t *first_slice(const AVCodecParameters *track, const AVPacket *packet, int length_size_at,
-                                  bool is_slice(const uint8_t *)) {
-  if (track->extradata_size <= length_size_at || track->extradata[0] != 1) return first_unit(packet, is_slice);
-  int length_bytes = (track->extradata[length_size_at] & 3) + 1;
+int bytes_of_unit_length(const AVCodecParameters *track) {
+  int at = track->codec_id == AV_CODEC_ID_H264 ? H264_LENGTH_SIZE_AT : HEVC_LENGTH_SIZE_AT;
+  return track->extradata_size <= at || track->extradata[0] != 1 ? 0 : (track->extradata[at] & 3) + 1;
+}
+
+// It looks no further than the unit's header. At least two bytes of the result can be read.
+static const uint8_t *first_slice(const AVCodecParameters *track, const AVPacket *packet, bool is_slice(const uint8_t *)) {
+  int length_bytes = bytes_of_unit_length(track);
+  if (length_bytes == 0) return first_unit(packet, is_slice);
   for (int64_t at = 0, length; at + length_bytes + 2 <= packet->size; at += length) {
     length = 0;
     for (int i = 0; i < length_bytes; i++) length = length << 8 | packet->data[at++];
@@ -67,6 +71,7 @@ static frame_header hevc_header(const uint8_t *slice) {
   uint32_t bits = (uint32_t)(slice[2] << 8 | slice[3]) << 17;
   bool is_b = bits != 0 && bits << (2 * __builtin_clz(bits) + 1) >> 31;
   return (frame_header){.is_predicted = is_predicted, .is_bidirectional = is_predicted && is_b, .temporal_layer = slice[1] & 7,
+                        .is_reference = !is_predicted || type % 2 == 1,
                         .is_decodable_leader = type == HEVC_RADL_N || type == HEVC_RADL_R};
 }
 
@@ -131,13 +136,13 @@ static bool lists_alpha_message(const AVCodecParameters *track) {
 
 bool announces_alpha_layer(const AVCodecParameters *track, const AVPacket *keyframe) {
   return track->codec_id == AV_CODEC_ID_HEVC &&
-         (lists_alpha_message(track) || first_slice(track, keyframe, HEVC_LENGTH_SIZE_AT, is_alpha_message) != NULL);
+         (lists_alpha_message(track) || first_slice(track, keyframe, is_alpha_message) != NULL);
 }
 
 frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet) {
   switch (track->codec_id) {
-    case AV_CODEC_ID_H264: return h264_header(first_slice(track, packet, H264_LENGTH_SIZE_AT, is_h264_slice));
-    case AV_CODEC_ID_HEVC: return hevc_header(first_slice(track, packet, HEVC_LENGTH_SIZE_AT, is_hevc_slice));
+    case AV_CODEC_ID_H264: return h264_header(first_slice(track, packet, is_h264_slice));
+    case AV_CODEC_ID_HEVC: return hevc_header(first_slice(track, packet, is_hevc_slice));
     case AV_CODEC_ID_VP8: return vp8_header(packet->data[0]);
     case AV_CODEC_ID_VP9: return vp9_header(packet->data[0]);
     case AV_CODEC_ID_MPEG1VIDEO:
@@ -171,6 +176,6 @@ static int recovery_count_in(const uint8_t *unit) {
 static bool is_recovery_point(const uint8_t *unit) { return recovery_count_in(unit) >= 0; }
 
 int frames_to_recover(const AVCodecParameters *track, const AVPacket *packet) {
-  const uint8_t *unit = track->codec_id == AV_CODEC_ID_H264 ? first_slice(track, packet, H264_LENGTH_SIZE_AT, is_recovery_point) : NULL;
+  const uint8_t *unit = track->codec_id == AV_CODEC_ID_H264 ? first_slice(track, packet, is_recovery_point) : NULL;
   return unit == NULL ? -1 : recovery_count_in(unit);
 }

@@ -6,12 +6,10 @@
 #include "clip/sequence_header.h"
 #include "io/ffmpeg.h"
 
-// A recording may begin between two keyframes.
-enum { MAX_PACKETS_BEFORE_KEYFRAME = 1000 };
-
 // What the container says of the pixels comes first, as it does in players.
 static frame_shape as_shown(const container *file, frame_shape coded) {
   AVRational pixel = av_guess_sample_aspect_ratio(file->demuxer, file->track, &(AVFrame){.sample_aspect_ratio = coded.pixel});
+  if (file->cropped_pixel.num > 0 && file->cropped_pixel.den > 0) pixel = file->cropped_pixel;
   return (frame_shape){coded.width, coded.height, pixel.num > 0 ? pixel : (AVRational){1, 1}};
 }
 

@@ -3,6 +3,7 @@
 #include <libavutil/mastering_display_metadata.h>
 #include <libavutil/pixdesc.h>
 
+#include "clip/nal_units.h"
 #include "io/ffmpeg.h"
 
 static const frame_decoder *own_decoder_for(enum AVCodecID codec) {
@@ -10,7 +11,8 @@ static const frame_decoder *own_decoder_for(enum AVCodecID codec) {
   return codec == AV_CODEC_ID_HEVC && !IS_LEFT_OUT(hevc) ? &HEVC_DECODER : NULL;
 }
 
-sequence *plan_own_decoding(const AVCodecParameters *track, const excerpt *excerpt, bool skips_last_filters) {
+sequence *plan_own_decoding(const container *file, const excerpt *excerpt, bool skips_last_filters) {
+  const AVCodecParameters *track = file->track->codecpar;
   const frame_decoder *decoder = own_decoder_for(track->codec_id);
   int count = excerpt->packet_count;
   for (int i = 0; i < count; i++) {
@@ -25,6 +27,9 @@ sequence *plan_own_decoding(const AVCodecParameters *track, const excerpt *excer
                               .skips_filters = skips_last_filters && i + 1 == count};
   }
   sequence *own = sequence_plan(decoder, (coded_bytes){track->extradata, track->extradata_size}, frames, count);
+  for (int i = 0; own != NULL && i < count; i++) {
+    if (frames[i].last_user >= 0) refuse_zeros_in_slices(file, excerpt->packets[i]);
+  }
   // Only the track's size has been checked against the limits, and FFmpeg may crop to it.
   if (own == NULL ||
       (sequence_format(own)->shown_width == track->width && sequence_format(own)->shown_height == track->height))
@@ -61,6 +66,7 @@ AVFrame *decode_own(sequence *own, const container *file, const excerpt *excerpt
   int index = 0;
   while (excerpt->packets[index]->pts != time) index++;
   const coded_frame *decoded = sequence_decode(own, index);
+  if (sequence_is_damaged(own)) container_fail_corrupt(file, "a frame is damaged");
   if (decoded == NULL) return NULL;
   const frame_format *format = sequence_format(own);
   int stride = FFALIGN(format->width << (format->depth > 8), 64) / 2, plane_bytes = stride * format->height / 2;

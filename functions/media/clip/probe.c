@@ -3,9 +3,10 @@
 #include "clip/alpha.h"
 #include "clip/broadcast.h"
 #include "clip/container.h"
-#include "clip/descriptions.h"
+#include "clip/crop.h"
 #include "clip/frame_shape.h"
 #include "clip/joins.h"
+#include "clip/length.h"
 #include "sound/frames.h"
 
 // Enough for a parser to see a few frames of MP3 or ADTS, whose files have no header.
@@ -34,8 +35,8 @@ static const char *codec_of(const AVStream *track) {
 }
 
 static void describe_video(clip_info *info, container *file) {
+  read_crop(file);
   frame_shape shape = read_frame_shape(file);
-  read_clean_aperture(file);
   aperture shown = aperture_of(file, shape);
   const AVStream *track = file->track;
   int width = FFMIN(INT_MAX, av_rescale(shown.width, shape.pixel.num, shape.pixel.den)), height = shown.height;
@@ -127,6 +128,14 @@ static bool begins_late(container *file) {
   return av_rescale_q(time, file->track->time_base, (AVRational){1, 1000}) > LATEST_USUAL_START_MS;
 }
 
+// It is 0 if only the packets can tell. Matroska's header does not say whether the video begins after the sound.
+static int64_t declared_ms(container *file, bool has_sound) {
+  bool is_matroska = container_is(file, "matroska");
+  if (is_matroska && begins_late(file)) return 0;
+  int64_t start_us = is_matroska && has_sound ? first_frame_us(file) : AV_NOPTS_VALUE;
+  return declared_length_ms(file, start_us == AV_NOPTS_VALUE ? declared_start_us(file, file->track) : start_us);
+}
+
 clip_info clip_probe(reader source) {
   container file;
   container_open(&file, source, "a picture, a clip or a recording");
@@ -148,7 +157,7 @@ clip_info clip_probe(reader source) {
     if (sound->codecpar->codec_id == AV_CODEC_ID_AAC && is_broadcast(&file)) describe_adts_in_broadcast(&info, &file, sound);
   }
   container_select(&file, video ?: sound);
-  info.duration_ms = container_is(&file, "matroska") && begins_late(&file) ? 0 : container_declared_ms(&file);
+  info.duration_ms = declared_ms(&file, sound != NULL);
   info.format = format_of(&file);
   if (container_is(&file, "mp3") || container_is(&file, "aac")) {
     describe_raw_stream(&info, &file);
@@ -162,7 +171,7 @@ clip_info clip_probe(reader source) {
     }
     info.duration_ms = broadcast_measure(&file).ms;
   } else if (info.duration_ms == 0) {
-    info.duration_ms = span_ms(container_measure(&file));
+    info.duration_ms = measure_length_ms(&file, AV_NOPTS_VALUE);
   }
   if (file.track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) describe_video(&info, &file);
   container_close(&file);

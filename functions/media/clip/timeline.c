@@ -7,9 +7,8 @@
 #include "clip/broadcast.h"
 #include "clip/frame_header.h"
 #include "clip/frame_order.h"
-
-// Reordering and the delay of an encoder put the first frame no later than this.
-enum { LATEST_USUAL_START_US = 250000 };
+#include "clip/length.h"
+#include "clip/parameter_carrying.h"
 
 // No format lets more frames than this be decoded before a frame that is shown earlier than all of them.
 enum { MAX_REORDERED_FRAMES = 16 };
@@ -55,7 +54,7 @@ static int64_t shown_at(const piece *piece, int64_t time) {
 }
 
 static wanted_frame want(const timeline *self, const piece *piece, int64_t pts) {
-  return (wanted_frame){pts, in_milliseconds(self, shown_at(piece, pts)), in_ticks(self, shown_at(piece, pts))};
+  return (wanted_frame){pts, in_milliseconds(self, shown_at(piece, pts)), .at_ticks = in_ticks(self, shown_at(piece, pts))};
 }
 
 static bool is_cut_up(const timeline *self) { return self->file->ignores_edits; }
@@ -183,6 +182,7 @@ static int64_t time_of_first_frame(timeline *self) {
   AVPacket *first = read_keyframe(self);
   if (first == NULL && self->lacks_times && self->retiming == NULL) return AV_NOPTS_VALUE;
   if (first == NULL) container_fail_corrupt(self->file, "it has no keyframe");
+  self->has_sets_among_frames = has_sequence_set(self->file->track->codecpar, first) || (is_broadcast(self->file) && numbers_its_frames(self->file->track));
   int64_t time = is_visible(first) || container_is(self->file, "mov") ? earliest_time_from(self, first) : FFMAX(0, first->pts);
   av_packet_free(&first);
   return time;
@@ -217,26 +217,12 @@ static void retime(timeline *self) {
   self->start_us = av_rescale_q(self->start, self->file->track->time_base, AV_TIME_BASE_Q);
 }
 
-// Times count from the first frame. If that comes late, the header's length counts from somewhere else, and only a whole
-// track's own start and length tell where the clip ends. Returns 0 if there is no such track.
-static int64_t declared_ms_from(const container *file, int64_t start_us) {
-  int64_t longest_us = 0;
-  for (unsigned i = 0; i < file->demuxer->nb_streams && !file->has_fragments; i++) {
-    const AVStream *track = file->demuxer->streams[i];
-    bool is_played = track == file->track || track->codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
-    if (!is_played || track->duration <= 0) continue;
-    int64_t end = av_sat_add64(track->start_time == AV_NOPTS_VALUE ? 0 : track->start_time, track->duration);
-    longest_us = FFMAX(longest_us, av_sat_sub64(av_rescale_q(end, track->time_base, AV_TIME_BASE_Q), start_us));
-  }
-  return av_rescale(longest_us, 1, 1000);
-}
-
 static timeline open_following(container *file, bool follows_one_edit) {
-  timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
+  timeline self = {file, edit_list_read(file, file->track), .start = file->track->start_time};
   self.has_one_edit = self.edits.count == 1;
   if (self.edits.is_cut_up || follows_one_edit) {
     const piece *last = &self.edits.pieces[self.edits.count - 1];
-    if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
+    self.declared_ms = declared_length_ms(file, declared_start_us(file, file->track));
     self.declared_ms = FFMAX(self.declared_ms, in_milliseconds(&self, shown_at(last, last->to)));
     container_ignore_edits(file);
   }
@@ -246,14 +232,13 @@ static timeline open_following(container *file, bool follows_one_edit) {
     self.start = time_of_first_frame(&self);
     if (container_is(file, "mpeg")) check_first_time(&self);
     if (self.lacks_times) self.start = start_retiming(&self);
-  }
-  if (file->has_fragments && !is_cut_up(&self) && self.start < 0) {
-    self.declared_ms = FFMAX(0, self.declared_ms + in_milliseconds(&self, self.start));
-    self.start = 0;
+  } else {
+    self.has_sets_among_frames = first_frame_has_sequence_set(file);
   }
   if (!is_cut_up(&self)) {
+    self.declared_ms = declared_length_ms(file, av_rescale_q(self.start, file->track->time_base, AV_TIME_BASE_Q));
+    if (file->has_fragments) self.start = FFMAX(0, self.start);
     self.start_us = av_rescale_q(self.start, file->track->time_base, AV_TIME_BASE_Q);
-    if (self.start_us > LATEST_USUAL_START_US) self.declared_ms = declared_ms_from(file, self.start_us);
     free(self.edits.pieces);
     self.edits = (edit_list){allocate(1, sizeof(piece)), .count = 1};
     *self.edits.pieces = (piece){0, FFMIN(self.start, INT64_MAX - 1), INT64_MAX};
@@ -402,12 +387,12 @@ static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t firs
 }
 
 // For an excerpt that reaches the end of its clip. The last frame stays on screen for as long as the sound goes on.
-static int64_t find_end_ms(const timeline *self, const excerpt *excerpt, int64_t at_ms) {
+static int64_t find_end_ms(timeline *self, const excerpt *excerpt, int64_t at_ms) {
   if (self->has_clock_jumped) broadcast_fail_joined(self->file);
-  int64_t end_ms = self->declared_ms;
+  int64_t end_ms = self->declared_ms == 0 ? 0 : timeline_length_ms(self);
   if (end_ms == 0 && excerpt->packet_count > 0 && container_find_track(self->file, AVMEDIA_TYPE_AUDIO, NULL) != NULL) {
     container_seek(self->file, excerpt->packets[0]->pts);
-    end_ms = span_ms((time_span){self->start_us, container_measure(self->file).end_us});
+    end_ms = measure_length_ms(self->file, self->start_us);
   }
   for (int i = 0; i < excerpt->packet_count && !is_cut_up(self); i++) {
     const AVPacket *packet = excerpt->packets[i];
@@ -435,16 +420,27 @@ static int64_t moment_ms(sampling sampling, int look) {
   return sampling.at_ms + (look * 1000 + looks_per_second(sampling) - 1) / looks_per_second(sampling);
 }
 
-// Leaves out the frames that come too soon. A phone's frames do not come quite evenly, so each may be somewhat early.
-static void limit_rate(excerpt *self, int per_second) {
+// A frame that comes too soon waits for its turn, and is left out if another replaces it about then. A phone's frames do not come
+// quite evenly, so each may be somewhat early. The last one stays until `end_ms`.
+static void limit_rate(excerpt *self, int per_second, int64_t end_ms) {
   int64_t period = TICKS_PER_SECOND / per_second, slack = period / 4, due = 0;
   int kept = 0;
   for (int i = 0; i < self->wanted_count; i++) {
-    if (self->wanted[i].at_ticks < due - slack) continue;
-    due = FFMAX(due - period / 100, self->wanted[i].at_ticks) + period;
-    self->wanted[kept++] = self->wanted[i];
+    wanted_frame frame = self->wanted[i];
+    if (frame.at_ticks < due - slack) {
+      int64_t replaced = i + 1 < self->wanted_count ? self->wanted[i + 1].at_ticks : end_ms * TICKS_PER_MS;
+      if (replaced <= due + period / 2) continue;
+      frame.at_ticks = due;
+    }
+    due = FFMAX(due - period / 100, frame.at_ticks) + period;
+    self->wanted[kept++] = frame;
   }
   self->wanted_count = kept;
+}
+
+// Clips that were joined with a description each have their sets announced by the demuxer.
+void timeline_carry_sets(timeline *self, AVPacket **packets, int count) {
+  if (self->has_sets_among_frames && self->parameters.length == 0) carry_parameter_sets(self->file, packets, count);
 }
 
 // For the looks from `first` to just before `end`, which all fall within one piece. NULL if the timeline had to be corrected.
@@ -481,8 +477,9 @@ static excerpt *read_piece(timeline *self, sampling sampling, int first, int end
     }
     needed = FFMAX(needed, index + 1);
   }
-  if (sampling.follows_frames) limit_rate(result, sampling.per_second);
+  if (sampling.follows_frames) limit_rate(result, sampling.per_second, FFMIN(result->end_ms, moment_ms(sampling, end)));
   keep_packets(result, needed);
+  timeline_carry_sets(self, result->packets, needed);
   result->packets = realloc(result->packets, needed * sizeof *result->packets) ?: result->packets;
   return result;
 }
@@ -595,13 +592,17 @@ excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
   result->packets[result->packet_count++] = best.packet;
   result->wanted[result->wanted_count++] = want(self, best.piece, best.packet->pts);
   result->end_ms = result->wanted[0].at_ms;
+  timeline_carry_sets(self, result->packets, 1);
   return result;
 }
 
 int64_t timeline_length_ms(timeline *self) {
   if (self->declared_ms == 0) {
     container_rewind(self->file);
-    self->declared_ms = span_ms((time_span){self->start_us, container_measure(self->file).end_us});
+    self->declared_ms = measure_length_ms(self->file, self->start_us);
+  } else if (!self->is_length_checked) {
+    self->declared_ms = checked_length_ms(self->file, self->start_us, self->declared_ms);
   }
+  self->is_length_checked = true;
   return self->declared_ms;
 }

@@ -19,6 +19,9 @@ typedef struct {
   int64_t start_us;     // When the clip's first frame is shown, on the clock that its tracks share.
   int64_t latest;       // When the last frame that the demuxer gave is shown.
   int64_t declared_ms;  // How long the header says that the clip is, or 0.
+  bool is_length_checked;
+  // Whether its first keyframe brings parameter sets. Searching every other clip for some would cost a read for each keyframe.
+  bool has_sets_among_frames;
   buffer parameters;    // The codec's latest parameters, if they have changed since the header.
   bool has_one_edit;
   retiming *retiming;  // NULL until packets have shown that their times are not those at which their frames appear.
@@ -40,6 +43,7 @@ typedef struct {
   int64_t pts;
   int64_t at_ms;  // When it appears. This is rounded up, so that asking for it gives the same frame.
   int64_t at_ticks;
+  AVRational pixel;  // Unless it is zeros, it replaces the shape of pixels that the decoder reports.
 } wanted_frame;
 
 // What is needed of one piece of the clip.
@@ -63,10 +67,13 @@ int64_t timeline_ticks(const timeline *self, int64_t time);
 excerpt *timeline_read_excerpt(timeline *self, sampling sampling);
 excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms);
 
+// For a caller that reads packets itself, from a keyframe on. Excerpts have been through this. See clip/parameter_carrying.h.
+void timeline_carry_sets(timeline *self, AVPacket **packets, int count);
+
 bool excerpt_wants(const excerpt *self, const AVPacket *packet);
 
 // Returns the next one.
 excerpt *excerpt_free(excerpt *self);
 
-// If the header does not say, this reads the whole file.
+// If the header does not say, this reads the whole file. Otherwise it may read the end.
 int64_t timeline_length_ms(timeline *self);

@@ -61,16 +61,44 @@ static void recolour(recolouring *colours, picture planes[RGB], const AVFrame *d
   free(both);
 }
 
-void frame_to_planes(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan, recolouring **colours, picture planes[RGB]) {
+static bool are_same_colours(frame_colours one, frame_colours other) {
+  return one.standard.red == other.standard.red && one.standard.blue == other.standard.blue &&
+         one.standard.full_range == other.standard.full_range && one.primaries == other.primaries && one.transfer == other.transfer &&
+         one.peak.content == other.peak.content && one.peak.display == other.peak.display;
+}
+
+static recolouring *recolouring_for(kept_recolouring *kept, frame_colours colours) {
+  if (kept->made == NULL || !are_same_colours(kept->colours, colours)) {
+    recolouring_free(kept->made);
+    *kept = (kept_recolouring){colours, recolouring_new(colours.standard, tone_mapping_for(colours))};
+  }
+  return kept->made;
+}
+
+void frame_to_planes(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan, kept_recolouring *colours, picture planes[RGB]) {
   if (alpha != NULL || is_rgb(frame) || av_pix_fmt_count_planes(frame->format) != RGB) {
     picture pixels = frame_to_picture(file, frame, alpha, plan);
     rgb_to_halved_planes(&pixels, planes);
-    *colours = *colours ?: recolouring_new(JPEG_COLOURS, NULL);
-    recolour(*colours, planes, NULL);
+    recolour(recolouring_for(colours, (frame_colours){.standard = JPEG_COLOURS}), planes, NULL);
   } else {
     resizing halved = {plan.x, plan.y, plan.width / 2, plan.height / 2};
     for (int c = 0; c < RGB; c++) planes[c] = resize_plane(one_moment_of(frame, c), c == 0 ? plan : halved);
-    *colours = *colours ?: recolouring_for(file, frame);
-    if (recolouring_is_needed(*colours)) recolour(*colours, planes, plane_of(frame, 1).depth >= FINE_BITS ? frame : NULL);
+    recolouring *own = recolouring_for(colours, colours_of_frame(file, frame));
+    if (recolouring_is_needed(own)) recolour(own, planes, plane_of(frame, 1).depth >= FINE_BITS ? frame : NULL);
+  }
+}
+
+void add_bars_to_planes(picture planes[RGB], int width, int height) {
+  if (planes->width == width && planes->height == height) return;
+  int left = (width - planes->width) / 4 * 2, top = (height - planes->height) / 4 * 2;
+  for (int c = 0; c < RGB; c++) {
+    int shift = c > 0;
+    picture ground = picture_new(width >> shift, height >> shift, GREY);
+    memset(ground.pixels, black_of_plane(VIDEO_COLOURS, c), (size_t)ground.width * ground.height);
+    for (int y = 0; y < planes[c].height; y++) {
+      memcpy(picture_row(&ground, (top >> shift) + y) + (left >> shift), picture_row(&planes[c], y), planes[c].width);
+    }
+    picture_free(&planes[c]);
+    planes[c] = ground;
   }
 }

@@ -33,6 +33,8 @@ typedef struct coded_frame {
   // From the plan.
   int last_user;  // The index of the last needed frame that refers to it, or its own. -1 if it is not needed.
 
+  bool is_damaged;  // Its decoder has declined it because its data break the rules of the format, which no other could mend.
+
   // While it has pixels.
   uint8_t id;  // From 1. No other frame has the same meanwhile.
   uint8_t *luma, *chroma;

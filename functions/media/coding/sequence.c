@@ -22,6 +22,7 @@ struct sequence {
   frame_format format;
   coded_frame *frames;
   int next;
+  bool is_damaged;
   slot slots[MAX_SLOTS];
 };
 
@@ -92,12 +93,17 @@ static bool give_pixels(sequence *self, coded_frame *frame) {
 const coded_frame *sequence_decode(sequence *self, int index) {
   for (; self->next <= index; self->next++) {
     coded_frame *frame = &self->frames[self->next];
-    if ((frame->last_user >= 0 && !give_pixels(self, frame)) || !self->decoder->read_frame(frame)) return NULL;
+    if ((frame->last_user >= 0 && !give_pixels(self, frame)) || !self->decoder->read_frame(frame)) {
+      self->is_damaged = frame->is_damaged;
+      return NULL;
+    }
   }
   if (!self->frames[index].is_wanted) return NULL;
   self->frames[index].is_wanted = false;
   return &self->frames[index];
 }
+
+bool sequence_is_damaged(const sequence *self) { return self->is_damaged; }
 
 // The planes' rows must have room for a whole number of vectors.
 void sequence_split_chroma(const sequence *self, const coded_frame *frame, uint8_t *cb, uint8_t *cr, int stride) {

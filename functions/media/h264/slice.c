@@ -206,11 +206,18 @@ bool h264_read_slice_data(coded_bytes data) {
   if (!cabac_start(in, data.at)) return false;
   // Intra prediction needs the row above as it was before the filter.
   for (; h264.y < h264.rows && !ends_slice; h264.y++) {
-    if (!read_row(data.at + data.length, &ends_slice)) return false;
+    if (!read_row(data.at + data.length, &ends_slice)) {
+      // The plan has seen that every slice begins a row. Only a last byte that was taken for padding may be missing.
+      bool ends_with_row = ends_slice && h264.x + 1 == h264.columns;
+      h264.frame->is_damaged = h264.is_damaged || !ends_with_row;
+      return false;
+    }
     h264.has_above = true;
     pass_motion_down();
     if (filters && h264.y > 0) h264_deblock_row(h264.y - 1);
     if (filters && h264.y + 1 == h264.rows) h264_deblock_row(h264.y);
   }
+  // Some encoders leave bytes after a frame's last slice.
+  h264.frame->is_damaged = !ends_slice;
   return ends_slice && cabac_is_at_end(in, data.at + data.length);
 }

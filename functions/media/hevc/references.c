@@ -65,9 +65,9 @@ void hevc_read_lists(bit_reader *in, hevc_headers *headers) {
         has_own_lengths ? 1 + number(in, HEVC_MAX_REFERENCES - 2) : headers->usual_list_lengths[list];
   }
   for (int list = 0; list < lists && used > 0; list++) {
-    bool is_changed = headers->may_change_lists && used > 1 && flag(in);
-    for (int i = 0; i < self->list_lengths[list]; i++)
-      self->lists[list][i] = is_changed ? index_below(in, used) : i % used;
+    // No encoder that we can test against changes a list.
+    require(in, !(headers->may_change_lists && used > 1 && flag(in)));
+    for (int i = 0; i < self->list_lengths[list]; i++) self->lists[list][i] = i % used;
   }
   self->lacks_second_difference = lists == 2 && flag(in);
   self->swaps_contexts = headers->may_swap_contexts && flag(in);

@@ -120,16 +120,23 @@ static void warm_row(void) {
   }
 }
 
+static bool decline(bool is_damaged) {
+  clip->frame->is_damaged = is_damaged;
+  return false;
+}
+
+// A slice may end within a row, if its data do too.
 static bool read_row(const uint8_t *end, bool *ends_slice) {
   warm_row();
   for (int log = clip->headers.tree_log; walk.x < tile_end(0); walk.x++) {
-    if (*ends_slice) return false;
+    if (*ends_slice) return decline(!cabac_is_at_end(in, end));
     if (log == 4) read_block_of_16();
     if (log == 5) read_block_of_32();
     if (log == 6) read_block_of_64();
     if (walk.x == 1) memcpy(walk.after_two_blocks, cabac_state.contexts, sizeof walk.after_two_blocks);
     *ends_slice = cabac_terminates(in);
-    if (clip->is_damaged || cabac_position(in) > end) return false;
+    // The blocks' own complaints may be of values that only we cannot hold.
+    if (clip->is_damaged || cabac_position(in) > end) return decline(!clip->is_damaged && !*ends_slice);
   }
   return true;
 }
@@ -143,9 +150,11 @@ static bool read_rows(coded_bytes data) {
   hevc_reset_contexts(table, headers->slice_qp);
   for (bool ends_slice = false; read_row(data.at + data.length, &ends_slice);) {
     bool begins_tile = go_to_next_row();
-    if (ends_slice || walk.y == walk.rows) return ends_slice && cabac_is_at_end(in, data.at + data.length);
+    if (ends_slice) return cabac_is_at_end(in, data.at + data.length);
+    if (walk.y == walk.rows) return decline(true);
     if (!begins_tile && !headers->has_wavefronts) continue;
-    if (!cabac_terminates(in) || !cabac_start(in, cabac_position(in))) return false;
+    if (!cabac_terminates(in)) return decline(true);
+    if (!cabac_start(in, cabac_position(in))) return false;
     if (begins_tile) hevc_reset_contexts(table, headers->slice_qp);
     if (!begins_tile) memcpy(cabac_state.contexts, walk.after_two_blocks, sizeof walk.after_two_blocks);
     clip->qp = headers->slice_qp;

@@ -7,6 +7,7 @@
 
 #include "clip/broadcast.h"
 #include "clip/edit_list.h"
+#include "clip/length.h"
 #include "sound/continuity.h"
 #include "sound/decoders.h"
 #include "sound/endings.h"
@@ -24,6 +25,9 @@ enum { LEAST_LOSSY_SEEK_MS = 5000, LEAST_LOSSLESS_SEEK_MS = 1000 };
 
 // By this many frames a lossy format's timestamps and length may be off although nothing is missing.
 enum { LOSSY_SLACK_FRAMES = 4096 };
+
+// Tracks that were recorded together begin no further apart than this, through their encoders' delays.
+enum { LONGEST_ENCODERS_DELAY_MS = 100 };
 
 // MPEG's unit of time does not divide every rate.
 enum { ROUNDING_FRAMES = 2 };
@@ -307,7 +311,7 @@ static void go_to_start(sound *self) {
 
 static void open_decoder(sound *self) {
   container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_sound_decoder);
-  self->edits = edit_list_read(&self->file);
+  self->edits = edit_list_read(&self->file, self->file.track);
   // FFmpeg skips to an edit by counting samples, and forgets that the first packet of Vorbis gives none.
   bool is_miscounted = self->edits.count == 1 && self->file.track->codecpar->codec_id == AV_CODEC_ID_VORBIS && !self->file.has_fragments;
   if (self->edits.is_cut_up || is_miscounted) container_ignore_edits(&self->file);
@@ -369,7 +373,7 @@ sound *sound_open(reader source) {
 
 int64_t sound_start_us(const sound *self) { return av_rescale_q(self->origin, self->file.track->time_base, AV_TIME_BASE_Q); }
 
-void sound_choose(sound *self, int64_t start_ms, int64_t length_ms) {
+static void choose(sound *self, int64_t start_ms, int64_t length_ms) {
   self->position = self->start = start_ms * self->rate / 1000;
   self->end = self->start + length_ms * self->rate / 1000;
   if (is_cut_up(self)) {
@@ -386,13 +390,21 @@ void sound_choose(sound *self, int64_t start_ms, int64_t length_ms) {
   if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return;
   // The length of an Ogg file leaves out whatever comes before time zero, and that of an MP3 or a broadcast whatever was joined to it.
   bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg") && !has_bare_frames(self) && !is_broadcast(&self->file);
-  if (knows_length && start_ms > container_declared_ms(&self->file) + PREROLL_MS) return start_past_end(self);
+  int64_t declared_ms = knows_length ? declared_length_ms(&self->file, declared_start_us(&self->file, self->file.track)) : 0;
+  if (declared_ms > 0 && start_ms > declared_ms + PREROLL_MS) return start_past_end(self);
   go_to_start(self);
+}
+
+void sound_choose(sound *self, int64_t start_ms, int64_t length_ms) {
+  int64_t first_frame = first_frame_us(&self->file);
+  int64_t delay_ms = first_frame == AV_NOPTS_VALUE ? 0 : av_rescale(av_sat_sub64(sound_start_us(self), first_frame), 1, 1000);
+  bool is_delayed = delay_ms > LONGEST_ENCODERS_DELAY_MS || delay_ms < -LONGEST_ENCODERS_DELAY_MS;
+  choose(self, start_ms - (is_delayed ? av_clip64(delay_ms, -INT32_MAX, INT32_MAX) : 0), length_ms);
 }
 
 void sound_choose_for_video(sound *self, int64_t start_ms, int64_t length_ms) {
   self->is_for_video = true;
-  sound_choose(self, start_ms, length_ms);
+  choose(self, start_ms, length_ms);
 }
 
 static sound_block silence(sound *self, int64_t frames) {

@@ -21,9 +21,11 @@ typedef struct {
 sound *sound_open(reader source);
 sound *sound_open_unless_empty(reader source);
 
-// Times count from the track's first sample. The excerpt ends early if the track does. The first call fails the function if
-// nothing is left of it then. The second is for sound that goes with video, and keeps shorter pauses too.
+// Times count from a clip's first frame, with silence until its sound begins, or else from the first sample. The excerpt ends early
+// if the track does. This fails the function if nothing is left of it then.
 void sound_choose(sound *self, int64_t start_ms, int64_t length_ms);
+
+// For sound that goes with video. It counts from the first sample, keeps shorter pauses too, and may be empty.
 void sound_choose_for_video(sound *self, int64_t start_ms, int64_t length_ms);
 
 // Multiplies the samples by `gain`, or by less in a passage that would be clipped.

@@ -146,6 +146,7 @@ static coded_track copy_frames(timeline *clip, const cut cuts[2]) {
     packet = av_packet_alloc();
   } while (container_read(file, packet) && packet->pos != cuts[1].position && !(packet->flags & AV_PKT_FLAG_DISCARD));
   av_packet_free(&packet);
+  timeline_carry_sets(clip, track_packets(&video), track_count(&video));
   if (!have_decoding_times(file, track_packets(&video), track_count(&video))) return video;
   track_free(&video);
   return (coded_track){0};

@@ -1,10 +1,8 @@
 package dev.driftwood.lab.functions;
 
 import static dev.driftwood.lab.functions.Player.linksIn;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,19 +98,7 @@ class CopiedVideoTest {
     })
     void onlyTheCleanApertureIsShown(int width, int height, int right, int down, boolean isCopied, String crop) {
         bench.ffmpeg("-f lavfi -i smptebars=s=128x96:r=30:d=0.3 whole.mp4");
-        byte[] box = ByteBuffer.allocate(40)
-                .putInt(40)
-                .put("clap".getBytes(ISO_8859_1))
-                .putInt(width)
-                .putInt(1)
-                .putInt(height)
-                .putInt(1)
-                .putInt(right)
-                .putInt(1)
-                .putInt(down)
-                .putInt(1)
-                .array();
-        bench.derive("whole.mp4", "clip.mp4", clip -> withBoxInItsDescription(clip, box));
+        bench.derive("whole.mp4", "clip.mp4", clip -> Forgery.mp4WithAperture(clip, width, height, right, down));
 
         assertThat(player.watch("clip.mp4").contains("variant=0&")).isEqualTo(isCopied);
         Pixels shown = bench.render("-i whole.mp4 -vf crop=" + crop);
@@ -121,21 +107,6 @@ class CopiedVideoTest {
         bench.djpeg("still.jpg").assertLooksLike(shown);
         var probed = bench.run("probe", "'source': 'b/clip.mp4'").result();
         assertThat(crop).startsWith(probed.path("width") + ":" + probed.path("height") + ":");
-    }
-
-    /** The header comes last, so no frame moves. */
-    private static byte[] withBoxInItsDescription(byte[] clip, byte[] box) {
-        String text = new String(clip, ISO_8859_1);
-        int at = text.lastIndexOf("avcC") - Integer.BYTES;
-        ByteBuffer longer = ByteBuffer.allocate(clip.length + box.length)
-                .put(clip, 0, at)
-                .put(box)
-                .put(clip, at, clip.length - at);
-        for (String parent : List.of("moov", "trak", "mdia", "minf", "stbl", "stsd", "avc1")) {
-            int size = text.lastIndexOf(parent, at) - Integer.BYTES;
-            longer.putInt(size, longer.getInt(size) + box.length);
-        }
-        return longer.array();
     }
 
     @Test

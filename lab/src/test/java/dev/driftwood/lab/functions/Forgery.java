@@ -211,6 +211,39 @@ final class Forgery {
                 .getBytes(ISO_8859_1);
     }
 
+    /** The header of this H.264 must come last, so that no frame moves. */
+    static byte[] mp4WithAperture(byte[] clip, int width, int height, int right, int down) {
+        var box = ByteBuffer.allocate(40).putInt(40).put(ascii("clap"));
+        List.of(width, height, right, down).forEach(value -> box.putInt(value).putInt(1));
+        String text = new String(clip, ISO_8859_1);
+        int at = text.lastIndexOf("avcC") - Integer.BYTES;
+        var longer = ByteBuffer.wrap(insert(clip, at, box.array()));
+        for (String parent : List.of("moov", "trak", "mdia", "minf", "stbl", "stsd", "avc1")) {
+            int size = text.lastIndexOf(parent, at) - Integer.BYTES;
+            longer.putInt(size, longer.getInt(size) + box.capacity());
+        }
+        return longer.array();
+    }
+
+    /** Only the track's header tells the shape of its pixels, by stating the size of the aperture. */
+    static byte[] mp4CroppedTo(byte[] clip, int width, int height) {
+        byte[] cropped = withoutPixelShape(mp4WithAperture(clip, width, height, 0, 0));
+        int sizeAt = new String(cropped, ISO_8859_1).lastIndexOf("tkhd") + 80;
+        return ByteBuffer.wrap(cropped)
+                .putInt(sizeAt, width << 16)
+                .putInt(sizeAt + 4, height << 16)
+                .array();
+    }
+
+    /** The crop takes the place of the track's description of its colours, and what is left of that becomes filler. */
+    static byte[] matroskaCroppedAtItsSides(byte[] clip, int pixels) {
+        int at = new String(clip, ISO_8859_1).indexOf("\u0055\u00B0");
+        int filler = 3 + (clip[at + 2] & 0x7F) - 10;
+        var crop = ByteBuffer.wrap(clip).position(at);
+        crop.putInt(0x54CC8100 | pixels).putInt(0x54DD8100 | pixels).putShort((short) (0xEC80 | filler));
+        return clip;
+    }
+
     private static byte[] insert(byte[] file, int at, byte[] added) {
         var joined = ByteBuffer.allocate(file.length + added.length);
         return joined.put(file, 0, at)

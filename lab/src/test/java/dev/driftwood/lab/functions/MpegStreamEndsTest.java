@@ -67,8 +67,7 @@ class MpegStreamEndsTest extends NumberedClips {
     @ParameterizedTest
     @ValueSource(strings = {"ac3", "mp2"})
     void theSoundOfAProgramStreamThatWasSplitBeginsWithItsFirstWholeFrame(String encoder) {
-        bench.ffmpeg(NUMBERED + "-f lavfi -i anoisesrc=d=4:r=48000:seed=1 -c:v mpeg2video -c:a " + encoder
-                + " -f dvd whole");
+        bench.ffmpeg("-f lavfi -i anoisesrc=d=4:r=48000:seed=1 -c:a " + encoder + " -f dvd whole");
         byte[] whole = bench.read("whole");
         bench.write("part", Arrays.copyOfRange(whole, whole.length / 3 / PACK_BYTES * PACK_BYTES, whole.length));
         bench.shell("ffmpeg -nostdin -v quiet -i part -ar 8000 -f u8 samples");

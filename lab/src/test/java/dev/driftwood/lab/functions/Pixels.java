@@ -34,7 +34,8 @@ final class Pixels {
 
     /** Red, green and blue. */
     int[] at(int x, int y) {
-        return samples().skip(3L * (y * width + x)).limit(3).toArray();
+        int first = 3 * (y * width + x);
+        return new int[] {rgb[first] & 0xFF, rgb[first + 1] & 0xFF, rgb[first + 2] & 0xFF};
     }
 
     IntStream samples() {

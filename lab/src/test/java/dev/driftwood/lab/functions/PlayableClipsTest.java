@@ -161,13 +161,14 @@ class PlayableClipsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "7, -i clip.mp4 -c copy -output_ts_offset 100 -f matroska",
-        "10, -t 10 -f lavfi -i sine -itsoffset 3 -i clip.mp4 -map 0:a -map 1:v -c:v copy -f matroska",
-        "10, -t 10 -f lavfi -i sine -itsoffset 3 -i clip.mp4 -map 0:a -map 1:v -c:v copy -f mp4",
-        "7, -i clip.mp4 -slices 4 -f mpeg"
-    })
-    void aStreamLastsFromTheFirstFrameToTheEnd(int seconds, String making) {
+    @ValueSource(
+            strings = {
+                "-i clip.mp4 -c copy -output_ts_offset 100 -f matroska",
+                "-t 10 -f lavfi -i sine -itsoffset 3 -i clip.mp4 -map 0:a -map 1:v -c:v copy -f matroska",
+                "-t 10 -f lavfi -i sine -itsoffset 3 -i clip.mp4 -map 0:a -map 1:v -c:v copy -f mp4",
+                "-i clip.mp4 -slices 4 -f mpeg"
+            })
+    void aStreamLastsFromTheFirstFrameToTheEnd(String making) {
         bench.ffmpeg(making + " late");
 
         player.watch("late");
@@ -177,7 +178,7 @@ class PlayableClipsTest {
                         .result()
                         .path("duration_ms")
                         .asInt())
-                .isCloseTo(1000 * seconds, within(100));
+                .isCloseTo(7000, within(100));
     }
 
     @Test
