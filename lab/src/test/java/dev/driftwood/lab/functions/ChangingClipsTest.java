@@ -119,6 +119,18 @@ class ChangingClipsTest extends NumberedClips {
                 .isEqualTo("1");
     }
 
+    @Test
+    @ExpectedToFail(issue = "MPEG-4 Part 2 that changes its size is refused", with = "cannot be rebuilt")
+    void mpeg4MayChangeItsSize() {
+        bench.ffmpeg(square("160x96", "bt709", "tv") + "-c:v mpeg4 -bf 2 wide.ts");
+        bench.ffmpeg(square("96x160", "bt709", "tv") + "-c:v mpeg4 -bf 2 tall.ts");
+        join(List.of("wide.ts", "tall.ts"), "clip.ts");
+
+        var ran = bench.runWorkflow("convert", "'source': 'b/clip.ts', 'output': 'b/out.mp4', 'max_side': 160");
+
+        assertThat(ran.result().path("frames").asInt()).isEqualTo(50);
+    }
+
     /** The B-frames that follow the change are shown before it, and refer to the frame before those. */
     @Test
     void aBroadcastMayWidenAtAnOpenGroup() {
