@@ -49,8 +49,7 @@ record PendingKeyWrite(DraftState state) {
                 write.contentType().ifPresent(begun::setContentType);
                 yield begun.setStart(Start.PUT).putAllAttributes(write.attributes());
             }
-            // An object that an append creates has no type, whatever its name.
-            case Effect.Append _ -> isDeleted() ? begun.setStart(Start.PUT).setContentType("") : content().toBuilder();
+            case Effect.Append _ -> isDeleted() ? begun.setStart(Start.PUT) : content().toBuilder();
             case Effect.Delete _ -> begun.setStart(Start.DELETED);
         };
         if (content.hasKept()) {

@@ -10,7 +10,6 @@ import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
-import java.net.URLConnection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -75,13 +74,10 @@ final class ChangeSetBuilder {
         };
     }
 
-    /** A function that names no content type, as a plain program cannot, gets the one that the name suggests. */
     private static Metadata metadataOf(ObjectName name, Content content) {
-        String type = content.hasContentType()
-                ? content.getContentType()
-                : URLConnection.guessContentTypeFromName(name.key());
+        String type = content.hasContentType() ? content.getContentType() : Metadata.typeSuggestedBy(name);
         return new Metadata(
-                type == null || type.isEmpty() ? Metadata.NONE.contentType() : type,
+                type.isEmpty() ? Metadata.NONE.contentType() : type,
                 OutputMetadata.of(content.getAttributesMap()).asStored());
     }
 }

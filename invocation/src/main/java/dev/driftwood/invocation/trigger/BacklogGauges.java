@@ -40,7 +40,7 @@ final class BacklogGauges {
                         backlog -> (double) backlog.getFailed()));
         Gauge.builder("driftwood.trigger.unmatched", () -> unmatched)
                 .description(
-                        "Versions that were written without the catalog, and wait to be compared with the triggers")
+                        "Versions that were written without the catalog or in a large commit, and wait to be queued")
                 .register(metrics);
     }
 

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a shard's leader does for its outbox beside dispatching: it drops the events that a split gave away, matches those
- * whose writer had no lease on the catalog, and purges those of deleted triggers.
+ * whose writer had no lease on the catalog or whose commit had too many, and purges those of deleted triggers.
  *
  * <p><b>Why it loses no event.</b> It reads the outbox <em>first</em> and the catalog second, and its commands touch only the
  * events that it read. A trigger that this catalog lacks has been deleted, or was made after those writes began.
@@ -107,7 +107,7 @@ final class OutboxMaintenance {
                     .forEach(trigger -> match.addStarting(trigger.id()));
             for (Event event : batch) {
                 List<Long> matching = triggers.stream()
-                        .filter(trigger -> trigger.covers(event))
+                        .filter(trigger -> event.getOwedToCount() == 0 && trigger.covers(event))
                         .map(Trigger::id)
                         .toList();
                 match.putBySerial(

@@ -192,6 +192,19 @@ class OutsideCallsTest {
     }
 
     @Test
+    void anAppendGivesAnObjectThatItCreatesTheTypeOfItsExtension() {
+        run("write('test/typed.txt', 'x', {contentType: 'text/csv'}); write('test/again.txt', 'x')");
+        run("""
+                driftwood.delete('test/again.txt');
+                for (const name of ['new', 'again', 'typed']) driftwood.append(`test/${name}.txt`, 'x');
+                driftwood.appendBlind('test/blind.txt', 'x')""");
+
+        assertThat(Stream.of("new", "again", "blind", "typed"))
+                .map(name -> get("test/" + name + ".txt").header("Content-Type").orElseThrow())
+                .containsExactly("text/plain", "text/plain", "text/plain", "text/csv");
+    }
+
+    @Test
     void aRequestAfterTheCommitIsRepeatedUnderItsKeyUntilItIsTaken() {
         InvocationReply reply = run("""
                 write("test/before", "x");

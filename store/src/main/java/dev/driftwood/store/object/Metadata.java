@@ -1,7 +1,9 @@
 package dev.driftwood.store.object;
 
+import java.net.URLConnection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** What a writer says about an object. The store keeps it with the version. An append keeps all but its digests. */
 public record Metadata(String contentType, Map<String, String> user) {
@@ -18,6 +20,11 @@ public record Metadata(String contentType, Map<String, String> user) {
 
     public Metadata {
         user = Map.copyOf(user);
+    }
+
+    /** The type for an object whose writer names none, as a plain program and an append cannot. */
+    public static String typeSuggestedBy(ObjectName name) {
+        return Objects.requireNonNullElse(URLConnection.guessContentTypeFromName(name.key()), NONE.contentType());
     }
 
     /** An empty value removes its entry. */

@@ -51,7 +51,7 @@ import java.util.function.Predicate;
  * </ol>
  */
 public final class Outbox extends OutboxView {
-    /** The queue of events whose writer could not tell which subscriptions there are. */
+    /** The queue of events whose writer could not tell which subscriptions there are, or that {@linkplain #publishInTurn wait} to be copied. */
     public static final long UNMATCHED = 0;
 
     /** The failure of an event that its own subscription caused, or that has {@link #MAX_CAUSES}. */
@@ -67,6 +67,9 @@ public final class Outbox extends OutboxView {
 
     /** Bounds how long a command holds up the writes behind it. */
     static final int MAX_EVENTS_AT_ONCE = 512;
+
+    /** A caller waits for these, and a commit has a command in each of its shards. */
+    static final int MAX_EVENTS_OF_A_COMMIT = 128;
 
     /** Bounds a command's search among the failures. No queue of V37 has as many, so its commands never stop here. */
     static final int MAX_FAILURES_SEARCHED = 2048;
@@ -106,6 +109,24 @@ public final class Outbox extends OutboxView {
             } else {
                 append(subscription, Stage.WAITING, event.toBuilder().addCauses(looping.getFirst()));
             }
+        }
+    }
+
+    /**
+     * Like {@link #publish}, but bounds the rows that one command writes, which would be its keys times their subscriptions. Beyond
+     * that bound an event is one row among the unmatched, which the upkeep copies later. Its object's next events queue behind it.
+     *
+     * @param queued how many events the same command has had for all subscriptions, with these
+     */
+    public void publishInTurn(Event event, List<Long> subscriptions, long queued) {
+        boolean waits = !table.isCommandFromV51OrEarlier()
+                && !subscriptions.contains(UNMATCHED)
+                && ((subscriptions.size() > 1 && queued > MAX_EVENTS_OF_A_COMMIT)
+                        || lastWaiting(UNMATCHED, event.getObject()) != 0);
+        if (waits) {
+            append(UNMATCHED, Stage.WAITING, event.toBuilder().addAllOwedTo(subscriptions));
+        } else {
+            publish(event, subscriptions);
         }
     }
 
@@ -169,6 +190,16 @@ public final class Outbox extends OutboxView {
         end(subscription, serial, _ -> {});
     }
 
+    /** Has an event that has begun stand for another version of its object from now on. */
+    public void renumber(long subscription, long serial, long version) {
+        for (Stage stage : List.of(Stage.RUNNING, Stage.PARKED)) {
+            event(subscription, stage, serial)
+                    .ifPresent(event -> table.put(
+                            eventKey(subscription, stage, serial),
+                            event.toBuilder().setVersion(version).build().toByteString()));
+        }
+    }
+
     /** Puts the event behind those that are waiting. */
     public void retry(long subscription, long serial, int retries) {
         end(
@@ -200,10 +231,12 @@ public final class Outbox extends OutboxView {
         for (var matched : new TreeMap<>(match.getBySerialMap()).entrySet()) {
             Optional<Event> event = event(UNMATCHED, Stage.WAITING, matched.getKey());
             if (event.isPresent()) {
-                List<Long> owed = matched.getValue().getSubscriptionsList().stream()
-                        .filter(subscription -> !isLeftToWalk(event.get(), subscription, match))
-                        .toList();
-                publish(event.get(), owed);
+                List<Long> owed = event.get().getOwedToCount() > 0
+                        ? event.get().getOwedToList()
+                        : matched.getValue().getSubscriptionsList().stream()
+                                .filter(subscription -> !isLeftToWalk(event.get(), subscription, match))
+                                .toList();
+                publish(event.get().toBuilder().clearOwedTo().build(), owed);
                 remove(UNMATCHED, Stage.WAITING, matched.getKey());
                 if (table.isEntryFull()) {
                     return result(0, true);
@@ -375,6 +408,7 @@ public final class Outbox extends OutboxView {
         EventQueue.Extent.Builder extent = queue.getStagesBuilder(stage.getNumber());
         extent.setHead(extent.getCount() == 0 ? event.getSerial() : Math.min(extent.getHead(), event.getSerial()));
         extent.setCount(extent.getCount() + 1);
+        countOwed(queue, event, 1);
         if (stage == Stage.PARKED) {
             table.put(parkedKey(subscription, KeyHash.of(event.getObject())), ByteString.EMPTY);
             queue.setAtRest(queue.getAtRest() + (event.getIsAtRest() ? 1 : 0));
@@ -385,10 +419,11 @@ public final class Outbox extends OutboxView {
     private void remove(long subscription, Stage stage, long serial) {
         EventQueue.Builder queue = queue(subscription).toBuilder();
         if (stage == Stage.WAITING) {
-            String object = event(subscription, stage, serial).orElseThrow().getObject();
-            if (lastWaiting(subscription, object) == serial) {
-                table.delete(lastWaitingKey(subscription, object));
+            Event waiting = event(subscription, stage, serial).orElseThrow();
+            if (lastWaiting(subscription, waiting.getObject()) == serial) {
+                table.delete(lastWaitingKey(subscription, waiting.getObject()));
             }
+            countOwed(queue, waiting, -1);
         } else if (stage == Stage.PARKED) {
             Event parked = event(subscription, stage, serial).orElseThrow();
             table.delete(parkedKey(subscription, KeyHash.of(parked.getObject())));
@@ -407,6 +442,17 @@ public final class Outbox extends OutboxView {
                     .getSerial());
         }
         save(queue);
+    }
+
+    private static void countOwed(EventQueue.Builder unmatched, Event event, int change) {
+        for (long subscription : event.getOwedToList()) {
+            long count = unmatched.getOwedOrDefault(subscription, 0) + change;
+            if (count == 0) {
+                unmatched.removeOwed(subscription);
+            } else {
+                unmatched.putOwed(subscription, count);
+            }
+        }
     }
 
     void save(EventQueue.Builder queue) {

@@ -12,7 +12,9 @@ import dev.driftwood.store.wire.Stage;
 import dev.driftwood.store.wire.WalkState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -62,9 +64,26 @@ public class OutboxView {
                 .orElse(WalkState.getDefaultInstance());
     }
 
-    /** One for each subscription that has events or a walk here. */
+    /** One for each subscription that has events or a walk here, or is owed some. */
     public List<Backlog> backlogs() {
-        return queues().stream().map(this::describe).toList();
+        List<EventQueue> queues = queues();
+        Map<Long, Backlog> all = new LinkedHashMap<>();
+        queues.forEach(queue -> all.put(queue.getSubscription(), describe(queue)));
+        queues.forEach(queue -> queue.getOwedMap().forEach((subscription, owed) -> {
+            Backlog own = all.getOrDefault(subscription, Backlog.getDefaultInstance());
+            all.put(
+                    subscription,
+                    own.toBuilder()
+                            .setSubscription(subscription)
+                            .setUnqueued(own.getUnqueued() + owed)
+                            .build());
+        }));
+        return List.copyOf(all.values());
+    }
+
+    /** Whether the subscription's walk is for objects that were created in this generation. */
+    public boolean walks(long subscription, long generation) {
+        return generation < queue(subscription).getWalk().getGeneration();
     }
 
     final List<EventQueue> queues() {

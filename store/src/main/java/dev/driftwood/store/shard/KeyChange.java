@@ -78,7 +78,7 @@ final class KeyChange {
     /** Why the write cannot be performed, if it cannot. */
     Optional<WriteResult> failure() {
         long since = write.getUndeletedSince();
-        if (since != 0 && current.filter(head -> head.getExistsSince() <= since).isEmpty()) {
+        if (since != 0 && !KeyEvents.isUndeletedSince(since, current)) {
             return Optional.of(new WriteResult.Rejected(Reason.OBJECT_DELETED));
         }
         if (write.getNoSuchBucket()) {
@@ -182,7 +182,10 @@ final class KeyChange {
                                 write.getPartsCount() > 0 ? LinkedParts.contentOf(table, write) : pieces,
                                 isContentRetained))
                 .setEtag(pieces.size() == 1 ? pieces.getFirst().getEtag() : etagOf("", pieces, pieces.size()))
-                .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
+                .setContentType(
+                        write.hasAppend() && write.getContentType().isEmpty()
+                                ? Metadata.NONE.contentType()
+                                : write.getContentType())
                 .putAllUserMetadata(write.getUserMetadataMap());
         keepAttributes(write.getKeptAttributesList(), current.orElse(Version.getDefaultInstance()), next);
         return publish(withInputs(next));
@@ -325,7 +328,7 @@ final class KeyChange {
                 .setTombstone(number)
                 .setWasAbsent(last.head().isEmpty() && !table.isCommandFromV40OrEarlier()));
         current.filter(removed -> !removed.getIsDeleteMarker())
-                .ifPresent(_ -> new KeyEvents(table, write).deleted(number));
+                .ifPresent(_ -> new KeyEvents(shard, write).deleted(number));
     }
 
     private long takeNumber() {
@@ -392,7 +395,7 @@ final class KeyChange {
                 : version.toBuilder().clearSkipped().addAllSkipped(skipped).build();
         table.put(
                 RowKeys.head(name),
-                new KeyEvents(table, write).written(head, current).toByteString());
+                new KeyEvents(shard, write).written(head, current).toByteString());
     }
 
     private ExtentChain chain(long number) {

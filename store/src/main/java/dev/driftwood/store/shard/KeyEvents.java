@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 
 /** Where a shard's keys meet its {@link Outbox}: their changes are queued there, and its {@link BackfillScans} go through them. */
 public final class KeyEvents {
+    private final ShardUpdate shard;
     private final Write write;
     private final Outbox outbox;
     private final WalkState walks;
@@ -27,7 +28,9 @@ public final class KeyEvents {
     /** A write from a backup or an origin has a Notify only if it is to fire triggers. */
     private final boolean isSilent;
 
-    KeyEvents(Table table, Write write) {
+    KeyEvents(ShardUpdate shard, Write write) {
+        Table table = shard.table();
+        this.shard = shard;
         this.write = write;
         outbox = Outbox.beside(table);
         walks = outbox.walkState();
@@ -48,6 +51,17 @@ public final class KeyEvents {
             }
         }
         return true;
+    }
+
+    /** The current version of an object in the shard to which another machine's table belongs. */
+    public static Optional<Version> headOf(Table callers, String object) {
+        return RowDecoder.get(
+                callers.of(ObjectMachine.ID), RowKeys.head(ByteString.copyFromUtf8(object)), Version.parser());
+    }
+
+    /** Whether the key has had a current version ever since that one. */
+    public static boolean isUndeletedSince(long version, Optional<Version> current) {
+        return current.filter(head -> head.getExistsSince() <= version).isPresent();
     }
 
     /** Queues the events of a version that is about to become the current one, and returns it with its generations. One that a delete marker hid keeps that of its creation. */
@@ -99,7 +113,7 @@ public final class KeyEvents {
             if (isAfterV47 && !isDelete && subscriptions.contains(Outbox.UNMATCHED)) {
                 event.setWrittenIn(walks.getGeneration());
             }
-            outbox.publish(event.build(), subscriptions);
+            outbox.publishInTurn(event.build(), subscriptions, shard.events().addAndGet(subscriptions.size()));
         }
     }
 }

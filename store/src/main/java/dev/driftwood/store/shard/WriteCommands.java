@@ -6,6 +6,7 @@ import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
@@ -137,6 +138,7 @@ public final class WriteCommands {
                         .mergeFrom(causedBy(causes));
             case KeyEdit.Append(var pieces) ->
                 ContentReferences.setPieces(write.setAppend(Content.getDefaultInstance()), contentOf(pieces))
+                        .setContentType(Metadata.typeSuggestedBy(change.name()))
                         .mergeFrom(causedBy(causes));
         };
     }

@@ -203,7 +203,7 @@ public final class MemoryShard {
         return read(key, 0, 0);
     }
 
-    private ApplyContext context() {
+    ApplyContext context() {
         return new ApplyContext(new ShardId(1), index, new CommittedMembers(rosterIndex, VOTERS, Set.of()), range);
     }
 
