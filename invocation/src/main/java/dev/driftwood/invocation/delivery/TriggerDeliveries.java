@@ -7,6 +7,7 @@ import dev.driftwood.invocation.home.LedgerHooks;
 import dev.driftwood.invocation.home.RevivalLedger;
 import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Origin;
@@ -28,8 +29,8 @@ import dev.driftwood.store.wire.Event;
  *   <li><b>Acceptance consumes the event.</b> Home accepts the invocation only in a command that finds its event waiting,
  *       and marks it as running. Any other send is denied, whether it comes from a deposed leader or arrives after the
  *       invocation's record has expired. So unless the home is revived, nothing depends on how long records are kept.
- *   <li><b>The ending settles the event,</b> in the same command. It waits again only if the platform failed the invocation. A
- *       failure has written nothing and never will, so the next invocation repeats nothing.
+ *   <li><b>The ending settles the event,</b> in the same command. It waits again only if the platform failed the invocation, or
+ *       a job's object is {@linkplain EventObject#renewEventOfJob back}. A failure has written nothing and never will, so the next invocation repeats nothing.
  * </ol>
  *
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
@@ -58,6 +59,22 @@ public class TriggerDeliveries implements LedgerHooks {
     @Override
     public Entry accepted(Entry entry) {
         return lost().endIfActedOn(entry);
+    }
+
+    /** A function usually fails when it finds its object missing. A workflow may go on from that, so it judges its own steps. */
+    @Override
+    public Ending reword(Request request, Ending ending) {
+        if (request.hasStep()
+                || !ending.getFault().getOfFunction()
+                || !new EventObject(homes, request.getOrigin()).wasDeleted()) {
+            return ending;
+        }
+        return ending.toBuilder()
+                .setFault(Fault.newBuilder()
+                        .setCode(CommitLedger.OBJECT_DELETED)
+                        .setMessage(request.getOrigin().getObject() + " has been deleted, and the function failed with "
+                                + ending.getFault().getCode()))
+                .build();
     }
 
     @Override
@@ -114,6 +131,10 @@ public class TriggerDeliveries implements LedgerHooks {
         }
         Fault fault = ended.getEnding().getFault();
         if (!fault.getOfFunction() && fault.getCode().equals(CommitLedger.OBJECT_DELETED)) {
+            if (new EventObject(homes, unfinished.getRequest().getOrigin()).renewEventOfJob()) {
+                outbox.retry(subscription, serial, 0);
+                return false;
+            }
             outbox.skip(subscription, serial);
             return true;
         }

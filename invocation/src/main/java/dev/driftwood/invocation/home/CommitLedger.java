@@ -247,7 +247,8 @@ public final class CommitLedger {
                 : Stream.of((key.getReport() == PlannedKey.Report.VERSION ? write : write.setSize(size)).build());
     }
 
-    public Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
+    public Verdict conclude(Entry entry, Ending ofRun, List<AppliedWrite> writes) {
+        Ending ending = feature.reword(entry.getRequest(), ofRun);
         Entry ended = entries.end(
                 entry, ending.hasWait() ? ending.toBuilder().clearWait().build() : ending, writes);
         feature.ended(

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.ApplyContext;
@@ -20,6 +21,9 @@ public interface LedgerHooks {
 
     /** The invocation waits for a shard. */
     void park(Entry unfinished);
+
+    /** Returns the ending that the record is to have in place of this one. */
+    Ending reword(Request request, Ending ending);
 
     void ended(Entry unfinished, Entry ended);
 

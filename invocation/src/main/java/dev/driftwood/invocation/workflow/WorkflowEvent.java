@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.workflow;
 
+import dev.driftwood.invocation.delivery.EventObject;
 import dev.driftwood.invocation.delivery.TriggerDeliveries;
 import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.notice.NoticeMachine;
@@ -28,10 +29,12 @@ final class WorkflowEvent {
     private final Table shard;
     private final Outbox outbox;
     private final TriggerDeliveries deliveries;
+    private final WorkflowTableEditor rows;
     private final Workflow.Builder workflow;
 
-    WorkflowEvent(Table shard, ApplyContext context, Workflow.Builder workflow) {
+    WorkflowEvent(Table shard, ApplyContext context, WorkflowTableEditor rows, Workflow.Builder workflow) {
         this.shard = shard;
+        this.rows = rows;
         this.workflow = workflow;
         outbox = Outbox.beside(shard);
         deliveries = new TriggerDeliveries(shard, context);
@@ -52,8 +55,23 @@ final class WorkflowEvent {
     }
 
     void settle(Entry whole, WorkflowMember root) {
-        end(whole, root);
-        NoticeMachine.queue(shard, whole);
+        if (isHeld() && isForDeletedObject(root) && object().renewEventOfJob()) {
+            giveWay(whole, root.toBuilder().setIsFinal(true).build());
+        } else {
+            end(whole, root);
+            NoticeMachine.queue(shard, whole);
+        }
+    }
+
+    /** The job still owes its object a workflow, but this one can commit nothing more. */
+    private void giveWay(Entry whole, WorkflowMember root) {
+        rows.save(root.toBuilder());
+        if (root.getSteps() == 0) {
+            outbox.retry(origin().getSubscription(), origin().getSerial(), 0);
+        } else {
+            list(whole, root);
+            NoticeMachine.queue(shard, whole);
+        }
     }
 
     void end(Entry whole, WorkflowMember root) {
@@ -61,20 +79,36 @@ final class WorkflowEvent {
             return;
         }
         long subscription = origin().getSubscription();
-        Fault fault = root.getEnding().getFault();
         if (!root.getEnding().hasFault()) {
             outbox.complete(subscription, origin().getSerial());
-        } else if (!fault.getOfFunction() && fault.getCode().equals(CommitLedger.OBJECT_DELETED)) {
+        } else if (isForDeletedObject(root)) {
             outbox.skip(subscription, origin().getSerial());
         } else {
-            DeliveryFailure.Builder failure = deliveries
-                    .failureOf(whole)
-                    .setCommittedSteps(root.getSteps())
-                    .setWouldRepeatWrites(workflow.getHasLostWrites()
-                            || (root.getSteps() > 0 && !WorkflowRules.mayRetry(workflow, root)));
-            outbox.fail(subscription, origin().getSerial(), failure.build());
-            workflow.setFailedSerial(outbox.lastSerial());
+            list(whole, root);
         }
+    }
+
+    private static boolean isForDeletedObject(WorkflowMember root) {
+        Fault fault = root.getEnding().getFault();
+        return !fault.getOfFunction() && fault.getCode().equals(CommitLedger.OBJECT_DELETED);
+    }
+
+    private void list(Entry whole, WorkflowMember root) {
+        DeliveryFailure.Builder failure = deliveries
+                .failureOf(whole)
+                .setCommittedSteps(root.getSteps())
+                .setWouldRepeatWrites(workflow.getHasLostWrites()
+                        || (root.getSteps() > 0 && !WorkflowRules.mayRetry(workflow, root)));
+        outbox.fail(origin().getSubscription(), origin().getSerial(), failure.build());
+        workflow.setFailedSerial(outbox.lastSerial());
+    }
+
+    boolean hasLostItsObject() {
+        return !workflow.getHasDeletedItsObject() && object().wasDeleted();
+    }
+
+    private EventObject object() {
+        return new EventObject(shard, origin());
     }
 
     void amend(Entry before, Entry amended) {

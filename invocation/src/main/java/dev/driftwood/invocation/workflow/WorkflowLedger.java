@@ -50,7 +50,7 @@ final class WorkflowLedger extends WorkflowRules {
 
     WorkflowLedger(Table shard, ApplyContext context, String id) {
         super(shard, context, id);
-        event = new WorkflowEvent(shard, context, workflow);
+        event = new WorkflowEvent(shard, context, rows, workflow);
         members = new MemberTransitions(rows, workflow, root -> event.settle(asOneInvocation(root), root));
     }
 
@@ -76,6 +76,9 @@ final class WorkflowLedger extends WorkflowRules {
         workflow.setCpuMicros(workflow.getCpuMicros() + ending.getCpuMicros());
         event.putToRest();
         noteFault(ending.getFault(), now);
+        if (step.getMember() == 0 && ending.getFault().getOfFunction() && event.hasLostItsObject()) {
+            workflow.setIsObjectDeleted(true);
+        }
         WorkflowMember.Builder member = endTurn(member(step.getMember()));
         StepEnd end = StepEnd.of(ending);
         count(member, end, unfinished);

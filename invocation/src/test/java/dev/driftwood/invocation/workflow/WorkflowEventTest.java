@@ -5,21 +5,34 @@ import static dev.driftwood.invocation.workflow.WorkflowHome.calls;
 import static dev.driftwood.invocation.workflow.WorkflowHome.fails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.shard.KeyEvents;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.Stage;
+import dev.driftwood.store.wire.Versioning;
+import dev.driftwood.store.wire.Write;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,10 +41,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WorkflowEventTest {
     private static final long TRIGGER = 7;
     private static final String OBJECT = "uploads/a";
+    private static final Mutation.Put UPLOAD =
+            new Mutation.Put(ObjectName.parse(OBJECT), ByteString.EMPTY, Metadata.NONE, Condition.ALWAYS);
     private static final Duration A_WHILE = Duration.ofSeconds(5);
 
     private final WorkflowHome home = new WorkflowHome();
     private final Outbox outbox = Outbox.beside(home.table);
+
+    @BeforeEach
+    void upload() {
+        write(WriteCommands.write(UPLOAD, Instant.EPOCH));
+    }
 
     @Test
     void aRetryOfTheListResumesTheWorkflowHoweverLongItHasWaited() {
@@ -118,6 +138,51 @@ class WorkflowEventTest {
         assertThat(outbox.hasQueue(TRIGGER)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobStillOwesAWorkflowToAnObjectWhoseOverwriteWasTakenBack(boolean hasCommittedAStep) {
+        outbox.publish(
+                Event.newBuilder()
+                        .setObject(OBJECT)
+                        .setVersion(1)
+                        .setIsWalked(true)
+                        .build(),
+                List.of(TRIGGER));
+        OutboxCommand.Builder walk = OutboxCommand.newBuilder();
+        walk.getWalkBuilder().setSubscription(TRIGGER).setGeneration(1);
+        apply(walk);
+        write(WriteCommands.write(UPLOAD, Instant.EPOCH));
+        write(WriteCommands.write(new Mutation.Delete(UPLOAD.name(), Condition.ALWAYS), Instant.EPOCH)
+                .setVersionId(2));
+
+        home.script = _ -> Optional.of(fails("object_deleted", false));
+        String id = deliver(hasCommittedAStep ? calls(0) : fails("object_deleted", false));
+        home.pass(A_WHILE);
+        assertThat(Workflows.mayRetry(home.report(id))).isFalse();
+        assertThat(listed()).hasSize(hasCommittedAStep ? 1 : 0).allMatch(DeliveryFailure::getWouldRepeatWrites);
+
+        retryTheList(true);
+        assertThat(home.ran)
+                .filteredOn(Request::hasOrigin)
+                .map(start -> start.getOrigin().getVersion())
+                .containsExactly(1L, 3L);
+        assertThat(outbox.backlogs()).singleElement().matches(job -> job.getCompleted() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailureAfterItsObjectWasDeletedIsListedOnlyIfItDeletedThatItself(boolean isMoved) {
+        home.script = _ -> Optional.of(fails("not_found", true));
+        publish(1);
+        String id =
+                deliver(calls(0).toBuilder().setStepDeletedItsObject(isMoved).build());
+        write(WriteCommands.write(new Mutation.Delete(UPLOAD.name(), Condition.ALWAYS), Instant.EPOCH));
+        home.pass(A_WHILE);
+
+        assertThat(home.standing(id)).isEqualTo(isMoved ? "not_found" : "object_deleted");
+        assertThat(listed()).hasSize(isMoved ? 1 : 0);
+    }
+
     @Test
     void aSleeperIsNotAmongTheEventsThatTakeMemory() {
         publish(1);
@@ -147,6 +212,7 @@ class WorkflowEventTest {
                 .setSubscription(TRIGGER)
                 .setSerial(event.getSerial())
                 .setObject(OBJECT)
+                .setIsOfJob(event.getIsWalked())
                 .setVersion(event.getVersion());
         home.run(home.startOf(id).setOrigin(origin).build(), firstStep);
         return id;
@@ -158,12 +224,26 @@ class WorkflowEventTest {
                 .setSubscription(TRIGGER)
                 .setThroughSerial(outbox.lastSerial())
                 .setIncludesWritesLost(mayRepeatWrites);
-        var _ = new OutboxMachine(KeyEvents::visitHeads)
-                .apply(command.build().toByteString(), home.table.of(OutboxMachine.ID), home.context());
+        apply(command);
         if (outbox.count(TRIGGER, Stage.WAITING) > 0) {
             deliver(RETURNS);
         }
         home.pass(A_WHILE);
+    }
+
+    private void apply(OutboxCommand.Builder command) {
+        var _ = new OutboxMachine(KeyEvents::visitHeads)
+                .apply(command.build().toByteString(), home.table.of(OutboxMachine.ID), home.context());
+    }
+
+    private void write(Write.Builder write) {
+        write.setVersioning(Versioning.ENABLED).getAdmittedByBuilder().setRevision(1);
+        write.getTicketBuilder().setNonce(home.table.of(ObjectMachine.ID).size() + 1);
+        var _ = new ObjectMachine(new ObjectHeat(() -> 0))
+                .apply(
+                        Command.newBuilder().setWrite(write).build().toByteString(),
+                        home.table.of(ObjectMachine.ID),
+                        home.context());
     }
 
     private List<DeliveryFailure> listed() {

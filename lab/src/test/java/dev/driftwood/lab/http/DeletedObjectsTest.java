@@ -75,6 +75,26 @@ class DeletedObjectsTest {
     }
 
     @Test
+    void aCallThatFailsOverItsMissingObjectIsNotListed() {
+        Runnable events = () -> {
+            put("inbox/missed/a");
+            delete("inbox/missed/a");
+        };
+
+        trigger(
+                "inbox/missed/",
+                List.of("write"),
+                events,
+                step(Action.READ, "{object}"),
+                step(Action.FAIL, "{object}"));
+
+        assertThat(owner.send("GET", "/v1/invocations?state=failed&function=missed")
+                        .json()
+                        .findValuesAsText("code"))
+                .containsExactly("object_deleted");
+    }
+
+    @Test
     void aCallMayMoveItsObject() {
         trigger(
                 "inbox/moved/",

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -118,6 +119,39 @@ class JobsTest {
         assertThat(Stream.of("succeeded", "failed", "total")
                         .map(count -> job.path(count).asInt()))
                 .containsExactly(before.size(), 0, before.size());
+    }
+
+    @Test
+    void aJobServesAnObjectWhoseOverwriteWasTakenBackButNotOneThatWasMadeAnew() {
+        Retrying.untilOk(PATIENCE, () -> owner.createBucket("versioned"));
+        owner.send("PUT", "/versioned?versioning", BodyPublishers.ofString("""
+                <VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>""")).orThrow();
+        List<String> objects =
+                IntStream.range(0, 40).mapToObj(i -> "versioned/undone/" + i).toList();
+        objects.forEach(object -> owner.put(object, "x").orThrow());
+        owner.put("outputs/undone", "").orThrow();
+        ask(
+                "put_job",
+                200,
+                "PUT",
+                "/v1/jobs/undone",
+                logging("undone", ", \"rate\": 0.01").replace("inbox", "versioned"));
+        await().atMost(PATIENCE).until(() -> find("undone").path("total").asInt() == 40);
+        for (String object : objects.subList(0, 20)) {
+            String wrong = owner.put(object, "wrong").header("x-amz-version-id").orElseThrow();
+            owner.send("DELETE", "/" + object + "?versionId=" + wrong).orThrow();
+        }
+        for (String object : objects.subList(20, 40)) {
+            owner.delete(object).orThrow();
+            owner.put(object, "new").orThrow();
+        }
+        var expected = new HashSet<>(linesOf("undone"));
+        expected.addAll(objects.subList(0, 20));
+
+        ask("change_job", 200, "PATCH", "/v1/jobs/undone", "{\"rate\": null}");
+
+        assertThat(awaitDone("undone").path("total").asInt()).isEqualTo(expected.size());
+        assertThat(linesOf("undone")).containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test
