@@ -295,6 +295,20 @@ class OriginTest extends OriginScenario {
         assertThat(read("cat")).as("the copy that was left").isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            issue = "Following an origin again after its removal brings deleted keys back",
+            with = "the deleted key")
+    void aDeleteOutlastsTheRemovalOfItsOrigin() {
+        origin.put("cat", "meow");
+        delete("cat");
+        store.origins().settings().remove(BUCKET, deadline());
+
+        follow(RECORD.toBuilder());
+
+        assertThat(read("cat")).as("the deleted key").isEmpty();
+    }
+
     /** Reads a key of the origin's, and runs the rival once the origin has found the object. */
     private Optional<String> readDuring(String key, Consumer<String> rival) {
         origin.put(key, "old");
