@@ -42,6 +42,9 @@ The package has as many tuned constants as before, less one. The wait of 10 ms t
 ## What it costs, and what is left
 
 - In the model, nodes with 0.45 of the cores that they see served 0.64 to 0.68 of their capacity on time at 1.1 times it, where they had 0.78. At 1.5 to 10 times it, and on quicker nodes, the two are within 0.02.
+- **On cores that other programs crowd, the two bugs' tests still refuse much.** At a load average of about 200 on the machine, 37 to 212 of 240 fetching calls a second were served after the burst, and 15% of the calls beside a slow shard were refused.
+  Minutes later, on quiet cores, the same build refused none in either. It was not traced. By reading, a wait for a thread that refusing cannot shorten still counts as a queue.
+- **Floods on real nodes were not compared.** Two alternating pairs ran on those crowded cores, and each build's runs differed more than the builds did.
 - A flood that queues for something other than cores is bounded for each flow, and no longer for all together. Disks, commits and keys have admission of their own.
 - **Of 100 seeds, the properties miss in 8 runs of 500.** All have calls that compute for 90 ms or more. In five, 1.5% to 4.3% of a surge's neighbours are late in its first second, in a model whose cores do not let them pass it as `WorkerPool` does.
   In three, one hot object takes two thirds of the cores and its calls wait as well, and a cold gateway or a burst's end has too many refused.
