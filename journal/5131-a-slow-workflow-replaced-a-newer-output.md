@@ -25,3 +25,7 @@ Failing whenever an input has changed, which would stop every workflow that read
 ## Cost
 
 Up to 2 KiB in each step's record and each member's row. Only the first 32 objects are kept, and an output whose inputs cannot be listed is not protected. A workflow that means to overwrite must look at its input again.
+
+## What the first version got wrong
+
+An outside test of this fix had children raise a counter that their parent had read. The parent was rejected for their writes, because a child only dropped what it had written. It now hands that back as written, also if it fails later. An object that was found missing was not kept either, so a slow workflow could delete a newer output. `WorkflowInputsTest` shows both. What was only listed, or read by a step that failed, is still not kept.

@@ -60,6 +60,8 @@ record AttemptReadSet(Attempt attempt, List<KeyCommit> commits, StoreEffects sto
     @Override
     public Map<ObjectName, Long> fromEarlierSteps() {
         return attempt.request().getStep().getInputsList().stream()
+                // That version stands for an object which the workflow has written since.
+                .filter(input -> input.getVersion() != Long.MAX_VALUE)
                 .filter(input -> attempt.overlay().lastFound(input.getObject()).isEmpty()
                         && !attempt.overlay().hasWritten(input.getObject()))
                 .collect(Collectors.toMap(input -> ObjectName.parse(input.getObject()), WorkflowInput::getVersion));

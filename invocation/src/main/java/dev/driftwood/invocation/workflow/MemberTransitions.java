@@ -109,6 +109,10 @@ record MemberTransitions(WorkflowTableEditor rows, Workflow.Builder workflow, Co
 
     private void report(WorkflowMember.Builder child, Ending.Builder ending, long now) {
         WorkflowMember.Builder parent = member(child, child.getParent()).toBuilder();
+        List<WorkflowInput> learnt = WorkflowInputs.merge(
+                parent.getInputsOfChildrenList(),
+                WorkflowInputs.merge(child.getInputsList(), child.getInputsOfChildrenList()));
+        parent.clearInputsOfChildren().addAllInputsOfChildren(learnt);
         child.clearEnding();
         if (ending.hasFault()) {
             child.setReport(ChildResultsCodec.ofFailure(ending.getFault(), parent.getReportsSize()));
@@ -120,8 +124,7 @@ record MemberTransitions(WorkflowTableEditor rows, Workflow.Builder workflow, Co
             parent.setResultsSize(
                     parent.getResultsSize() + ending.getResultBytes().size());
             child.setReport(fitsItsReports(parent) ? ChildResultsCodec.ofResult(ending.getResult()) : "");
-            List<WorkflowInput> learnt = WorkflowInputs.merge(parent.getInputsOfChildrenList(), child.getInputsList());
-            parent.clearInputsOfChildren().addAllInputsOfChildren(learnt);
+
             child.clearArguments().clearCode().clearInputs();
         }
         rows.save(child);

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * back before its checkpoint, so it is rejected.
  */
 final class WorkflowInputs {
+    /** In place of a version, for an object that a child has written. It wins every merge, so the parent stops relying on what it found. */
+    private static final long WRITTEN = Long.MAX_VALUE;
+
     /** They are in each step's record. The first are kept, since a workflow begins with what it is about. */
     private static final int MAX_INPUTS = 32;
 
@@ -41,9 +44,15 @@ final class WorkflowInputs {
         step.getInputsList().forEach(input -> versions.put(input.getObject(), input.getVersion()));
         for (Sighting seen : overlay.reads().sightings()) {
             StoredKey found = ReadSet.latestOf(seen);
-            versions.compute(seen.getKey(), (_, _) -> found.getExists() ? Long.valueOf(found.getVersion()) : null);
+            // A name that no object can have has no next version.
+            if (found.getNextVersion() > 0) {
+                versions.put(seen.getKey(), found.getVersion());
+            }
         }
-        versions.keySet().removeIf(overlay::hasWritten);
+        versions.replaceAll((object, version) -> overlay.hasWritten(object) ? Long.valueOf(WRITTEN) : version);
+        if (step.getMember() == 0) {
+            versions.values().removeIf(version -> version == WRITTEN);
+        }
         return firstOf(versions);
     }
 
