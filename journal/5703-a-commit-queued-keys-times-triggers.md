@@ -10,7 +10,7 @@
 An object's later events queue behind that row, so they keep their order, and each trigger's backlog counts it. A cursor for each trigger over one shared row was rejected by reading: retries and failures are rows of each trigger's queue.
 
 **What it gained, and what is left.** With a bound of 1,024 rows the peak was still 635 MiB, and a profile had over half of the applying in those rows. With 128, and once allocators gave memory back, it was 502 to 516 MiB. The two were not measured apart.
-In that run seven of the eight calls were still late or failed, on four cores that other tests crowded. No run had quiet cores. The 250 triggers also start calls that all append to one key, and the copying competes with the commits, so this stays a [known issue](../docs/known-issues.md).
+In that run seven of the eight calls were still late or failed, on four cores that other tests crowded. On quieter cores all eight succeeded in 9 to 20 s, but the nodes peaked at 541 to 562 MiB, and that memory was not traced. The 250 triggers also start calls that all append to one key, and the copying competes with the commits, so this stays a [known issue](../docs/known-issues.md).
 
 **Test.** `KeyEventsTest`. On three crowded nodes with a kill, each of 12 triggers also got each of 346 versions once. Two calls came after their object's next one, as a retry may, but that cause was not confirmed. One node without a kill kept the order.
 

@@ -5,7 +5,6 @@ import dev.driftwood.invocation.wire.Workflow;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowStep;
-import dev.driftwood.invocation.workflow.Chore.Key;
 import dev.driftwood.invocation.workflow.Chore.Kind;
 import dev.driftwood.invocation.workflow.WorkflowTable.MemberId;
 import dev.driftwood.invocation.workflow.WorkflowTable.Queue;
@@ -42,17 +41,17 @@ final class ChoreSearch {
     private final WorkflowTable rows;
     private final ApplyContext context;
     private final Watch watch;
-    private final Map<Key, Chore> inHand;
-    private final Set<Key> passedOver;
+    private final Map<Chore.Key, Chore> inHand;
+    private final Set<Chore.Key> passedOver;
     private final int maxAtOnce;
-    private final Map<Key, Chore> found = new LinkedHashMap<>();
+    private final Map<Chore.Key, Chore> found = new LinkedHashMap<>();
 
     ChoreSearch(
             WorkflowTable rows,
             ApplyContext context,
             Watch watch,
-            Map<Key, Chore> inHand,
-            Set<Key> passedOver,
+            Map<Chore.Key, Chore> inHand,
+            Set<Chore.Key> passedOver,
             int maxAtOnce) {
         this.rows = rows;
         this.context = context;
@@ -63,7 +62,7 @@ final class ChoreSearch {
     }
 
     /** It needs no place, so that no backlog of steps stops a shard's clock. */
-    Map<Key, Chore> forTheClock() {
+    Map<Chore.Key, Chore> forTheClock() {
         watch.clock
                 .nextStep(rows)
                 .ifPresent(step ->
@@ -72,7 +71,7 @@ final class ChoreSearch {
     }
 
     /** Steps that were put off are sure of a quarter of the places, and leave another quarter to the rest. */
-    Map<Key, Chore> forMembers(long wallMillis) {
+    Map<Chore.Key, Chore> forMembers(long wallMillis) {
         if (rows.hasStrays()) {
             addForShard(Kind.DROP_STRAYS, WorkflowCommand.newBuilder().setDropStrays(true));
         }
@@ -80,7 +79,7 @@ final class ChoreSearch {
         int quarter = Math.ceilDiv(maxAtOnce, 4);
         for (MemberId id : open(Kind.SWEEP, rows.dueIn(Queue.SWEEPING, Long.MAX_VALUE), Math.min(quarter, room()))) {
             add(
-                    Key.of(Kind.SWEEP, id),
+                    Chore.Key.of(Kind.SWEEP, id),
                     Chore.Propose.of(nextOf(id), WorkflowCommand.newBuilder().setSweep(true)));
         }
         findPutOff(quarter);
@@ -105,7 +104,7 @@ final class ChoreSearch {
             Stream<MemberId> expired =
                     Stream.concat(rows.dueIn(Queue.ENDED_IN_V51, Long.MAX_VALUE), rows.dueIn(Queue.ENDED, before));
             open(Kind.FORGET, expired.limit(1), 1)
-                    .forEach(id -> add(Key.of(Kind.FORGET, id), new Chore.Forget(nextOf(id))));
+                    .forEach(id -> add(Chore.Key.of(Kind.FORGET, id), new Chore.Forget(nextOf(id))));
         }
     }
 
@@ -122,7 +121,7 @@ final class ChoreSearch {
                                 .map(last -> rows.after(Queue.PUT_OFF, last))
                                 .orElseGet(Stream::empty),
                         rows.dueIn(Queue.PUT_OFF, Long.MAX_VALUE))
-                .takeWhile(next -> !passedOver.contains(Key.of(Kind.STEP, next)));
+                .takeWhile(next -> !passedOver.contains(Chore.Key.of(Kind.STEP, next)));
         for (MemberId id : open(Kind.STEP, inTurn, Math.clamp(places - taken, 0, room()))) {
             watch.lastPutOff = Optional.of(id);
             addStep(id, true);
@@ -157,7 +156,7 @@ final class ChoreSearch {
     private void addStep(MemberId id, boolean wasPutOff) {
         Workflow workflow = workflowOf(id);
         add(
-                Key.of(Kind.STEP, id),
+                Chore.Key.of(Kind.STEP, id),
                 workflow.getHasLostWrites()
                         ? Chore.Propose.of(
                                 nextOf(id), WorkflowCommand.newBuilder().setFail(WorkflowLedger.WRITES_LOST))
@@ -168,7 +167,7 @@ final class ChoreSearch {
         add(new Key(kind, context.group()), new Chore.Propose(context.group(), command));
     }
 
-    private void add(Key key, Chore chore) {
+    private void add(Chore.Key key, Chore chore) {
         if (isFree(key)) {
             found.put(key, chore);
         }
@@ -176,7 +175,7 @@ final class ChoreSearch {
 
     private List<MemberId> open(Kind kind, Stream<MemberId> queued, int most) {
         return queued.limit(MAX_ROWS_SEARCHED)
-                .filter(id -> isFree(Key.of(kind, id)) && isHere(id))
+                .filter(id -> isFree(Chore.Key.of(kind, id)) && isHere(id))
                 .limit(most)
                 .toList();
     }
@@ -185,7 +184,7 @@ final class ChoreSearch {
         return Math.max(0, maxAtOnce - inHand.size() - found.size());
     }
 
-    private boolean isFree(Key key) {
+    private boolean isFree(Chore.Key key) {
         return !inHand.containsKey(key) && !passedOver.contains(key) && !found.containsKey(key);
     }
 

@@ -6,7 +6,6 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowReport;
 import dev.driftwood.invocation.wire.WorkflowStep;
-import dev.driftwood.invocation.workflow.Chore.Key;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
@@ -56,8 +55,8 @@ public final class WorkflowDispatcher {
     private final Duration retention;
     private final int maxAtOnce;
     private final Executor tasks;
-    private final Map<Key, Chore> inHand = new HashMap<>();
-    private final Map<Key, Deadline> passedOver = new HashMap<>();
+    private final Map<Chore.Key, Chore> inHand = new HashMap<>();
+    private final Map<Chore.Key, Deadline> passedOver = new HashMap<>();
     private final Map<GroupId, ChoreSearch.Watch> watches = new HashMap<>();
     private List<Replica> led = new ArrayList<>();
     private Deadline nextLookAtClocks;
@@ -102,15 +101,15 @@ public final class WorkflowDispatcher {
         }
     }
 
-    private Map<Key, Chore> findForMembers(ChoreSearch search) {
+    private Map<Chore.Key, Chore> findForMembers(ChoreSearch search) {
         return search.forMembers(workflows.wallClock().millis());
     }
 
-    private void dispatch(Replica shard, Function<ChoreSearch, Map<Key, Chore>> finder) {
+    private void dispatch(Replica shard, Function<ChoreSearch, Map<Chore.Key, Chore>> finder) {
         ChoreSearch.Watch watch = watches.computeIfAbsent(
                 shard.group(), _ -> new ChoreSearch.Watch(new WorkflowClock(workflows.clock(), retention)));
         try {
-            Map<Key, Chore> chores = shard.read(
+            Map<Chore.Key, Chore> chores = shard.read(
                     WorkflowMachine.ID,
                     (view, context) -> finder.apply(new ChoreSearch(
                             new WorkflowTable(view), context, watch, inHand, passedOver.keySet(), maxAtOnce)));
@@ -121,7 +120,7 @@ public final class WorkflowDispatcher {
         }
     }
 
-    private void run(Key key, Chore chore, Replica shard) {
+    private void run(Chore.Key key, Chore chore, Replica shard) {
         Progress progress = Progress.BLOCKED;
         try {
             progress = switch (chore) {
@@ -139,7 +138,7 @@ public final class WorkflowDispatcher {
         }
     }
 
-    private synchronized void finish(Key key, Progress progress, Replica shard) {
+    private synchronized void finish(Chore.Key key, Progress progress, Replica shard) {
         boolean wasFull = inHand.size() >= maxAtOnce;
         inHand.remove(key);
         passedOver.put(key, Deadline.after(workflows.clock(), progress.pause));
