@@ -225,3 +225,5 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [5204](../5204-a-forwarded-send-looked-new.md) A send that was passed to a peer looked new, however long it had been on its way
 - [5213](../5213-a-call-for-a-delete-was-not-checked.md) A call for a delete could commit an output of a deleted photo
 - [5303](../5303-metadata-of-edited-objects-filled-the-heap.md) One call killed a node with the metadata of the objects that it edited
+- [5700](../5700-a-job-skipped-an-object-that-was-rolled-back.md) A job skipped an object that was rolled back
+- [5701](../5701-a-deleted-upload-failed-for-good.md) A deleted upload failed for good

@@ -64,6 +64,7 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [4381](../4381-a-mesh-that-stays.md) A mesh that stays, and heartbeats that take turns
 - [4382](../4382-the-reckonings-behind-the-page-on-capacity.md) The reckonings behind the page on capacity
 - [4411](../4411-flood-churn-and-restart-on-32-cores.md) Flood, churn and restart on 32 cores
+- [5306](../5306-what-parked-calls-and-a-return-take.md) What parked calls and a returning node take
 - [5403](../5403-only-a-queue-is-overload.md) Only a queue is overload
 
 ## Bugs
@@ -118,3 +119,4 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [5400](../5400-a-burst-left-the-cluster-refusing.md) A burst left the cluster refusing
 - [5401](../5401-calls-that-waited-for-a-slow-shard-got-others-refused.md) Calls that waited for a slow shard got others refused
 - [5402](../5402-what-was-left-of-one-refusals-pause.md) What was left of one refusal's pause
+- [5404](../5404-two-floods-outlasted-their-cause.md) Two kinds of flood outlasted their cause

@@ -166,4 +166,16 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [3990](../3990-previews-ignored-the-clean-aperture.md) Previews ignored the clean aperture
 - [3993](../3993-photos-were-taken-for-text.md) Photos were taken for text
 - [5111](../5111-convert-overwrote-a-newer-clip.md) `convert` overwrote a newer clip's output
+- [5135](../5135-convert-ran-out-of-memory-within-its-limit.md) `convert` ran out of memory within its limit
 - [5600](../5600-imgproxys-padding-and-slashes.md) imgproxy's empty paddings and doubled slashes
+- [5601](../5601-a-still-screen-showed-an-earlier-frame.md) A still screen showed an earlier frame
+- [5602](../5602-a-clips-end-was-cut-off.md) A clip's end was cut off
+- [5603](../5603-parameter-sets-were-forgotten.md) Parameter sets that were given once were forgotten
+- [5604](../5604-a-turned-phone-was-squeezed.md) A clip that changed its shape was squeezed
+- [5605](../5605-video-had-the-colours-of-its-first-frame.md) Video was converted by the colours of its first frame
+- [5606](../5606-noticed-damage-was-painted-over.md) Damage that our decoder had noticed was painted over
+- [5607](../5607-a-cropped-clip-was-squeezed.md) A clip that its container crops was squeezed
+- [5608](../5608-an-excerpt-of-late-sound-was-shifted.md) An excerpt of late sound was shifted
+- [5609](../5609-a-broadcast-that-widened-was-refused.md) A broadcast that widened was refused
+- [5610](../5610-a-png-came-from-the-lossy-intermediate.md) A PNG came from the lossy intermediate
+- [5611](../5611-extend-took-no-focus.md) `extend` took no focus

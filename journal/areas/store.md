@@ -129,3 +129,5 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [5524](../5524-a-rule-removed-a-marker-that-only-seemed-alone.md) A rule removed a marker that only seemed alone
 - [5525](../5525-a-pass-kept-metadata-behind-a-slow-object.md) A pass kept metadata behind a slow object
 - [5526](../5526-a-late-send-of-a-restore-undid-a-delete.md) A late send of a restore undid a delete
+- [5702](../5702-an-append-ignored-the-extension.md) An append ignored the extension
+- [5703](../5703-a-commit-queued-keys-times-triggers.md) A commit queued its keys times their triggers
