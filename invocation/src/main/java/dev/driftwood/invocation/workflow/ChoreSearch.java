@@ -164,7 +164,7 @@ final class ChoreSearch {
     }
 
     private void addForShard(Kind kind, WorkflowCommand.Builder command) {
-        add(new Key(kind, context.group()), new Chore.Propose(context.group(), command));
+        add(new Chore.Key(kind, context.group()), new Chore.Propose(context.group(), command));
     }
 
     private void add(Chore.Key key, Chore chore) {
