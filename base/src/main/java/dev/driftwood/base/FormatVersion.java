@@ -80,6 +80,7 @@ public enum FormatVersion {
     V50("35337f577750", "Linked extents, commands that ride along, returning nodes, and splits by size"),
     V51("530e2755f894", "Workflows, fetches and secrets, origins of buckets, and one lock table"),
     V52("9e758f315db7", "Erasures, records in forwarded replies, and marks of traffic in handshakes"),
+    V53("5dcd78f0b471", "No erasures, ages and inputs of workflows, passes over origins, and receipts in one entry"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
