@@ -55,10 +55,18 @@ class OutageSimulationTest {
     }
 
     @Test
+    void evenIfTheyAreSentJustBeforeItEnds() {
+        contestedOutages()
+                .forEach((seed, outage) -> assertThat(outage.lateCalls())
+                        .as("late calls that were sent just before the shard's return, with seed %d", seed)
+                        .noneMatch(beforeTheReturn -> beforeTheReturn.toSeconds() < 2));
+    }
+
+    @Test
     @ExpectedToFail(
             issue = "Calls that share keys can be late during an outage",
             with = "just before the shard's return")
-    void evenIfTheyAreSentJustBeforeItEnds() {
+    void orInItsLastFiveSeconds() {
         // About one outage in 400 has such a call, and any change to the protocol moves them. The search ends at the
         // first.
         Seeds.forEach(860, 3000, seed -> {

@@ -52,7 +52,7 @@ class DamagedFramesTest extends NumberedClips {
     void zerosWithinAFrameNeverPass(String encoder) {
         assertThat(countWrongFrames(encoder, (clip, at) -> {
                     Arrays.fill(clip, at, at + 16, (byte) 0);
-                    clip[at + 16] |= 0x80;
+                    clip[at + 16] |= (byte) 0x80;
                 }))
                 .isZero();
     }

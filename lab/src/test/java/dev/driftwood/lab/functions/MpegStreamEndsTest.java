@@ -1,5 +1,6 @@
 package dev.driftwood.lab.functions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -76,6 +77,33 @@ class MpegStreamEndsTest extends NumberedClips {
                 .result();
 
         assertThat(result.path("length_ms").asDouble()).isCloseTo(bench.read("samples").length / 8.0, within(2.0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ac3", "mp2"})
+    void orWithItsFirstWholePictureIfItHasVideo(String encoder) {
+        bench.ffmpeg(NUMBERED + "-f lavfi -i anoisesrc=d=4:r=48000:seed=1 -c:v mpeg2video -c:a " + encoder
+                + " -f dvd whole");
+        byte[] whole = bench.read("whole");
+        bench.write("part", Arrays.copyOfRange(whole, whole.length / 3 / PACK_BYTES * PACK_BYTES, whole.length));
+        bench.shell("ffmpeg -nostdin -v quiet -i part -ar 8000 -f u8 samples");
+        double leadMs = firstTimeMs("v") - firstTimeMs("a");
+
+        JsonNode result = bench.run("transcode", "'source': 'b/part', 'output': 'b/out.opus'")
+                .result();
+
+        assertThat(result.path("length_ms").asDouble())
+                .isCloseTo(bench.read("samples").length / 8.0 - leadMs, within(2.0));
+    }
+
+    private double firstTimeMs(String stream) {
+        bench.shell("ffprobe -v quiet -select_streams " + stream
+                + " -show_entries frame=best_effort_timestamp_time -of default=nw=1:nk=1 part >times");
+        return 1000
+                * Double.parseDouble(new String(bench.read("times"), UTF_8)
+                        .lines()
+                        .findFirst()
+                        .orElseThrow());
     }
 
     @ParameterizedTest

@@ -36,13 +36,16 @@ class OneEntryTest {
     private static final int LARGE = 300_000;
 
     private static TestCluster cluster;
-    private static double firstCommands;
+    private static List<Double> firstCommands;
 
     @BeforeAll
     static void start() throws IOException {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(3, 1)));
         cluster.deployGuest("blind", "blind");
-        firstCommands = commandsFor("end", SMALL, OneEntryTest::routedTo);
+        firstCommands = Stream.generate(() -> commandsFor(1, "end", SMALL, OneEntryTest::routedTo))
+                .limit(CALLS)
+                .sorted()
+                .toList();
         // Until then, holders have the notes of early runs logged.
         await().pollDelay(EarlyRunKeeper.SURE_AFTER)
                 .atMost(TestCluster.PATIENCE)
@@ -51,14 +54,15 @@ class OneEntryTest {
 
     @Test
     void inAClusterThatHasJustStartedARoutedCallTakesOnlyItsNoteAndItsCommit() {
-        assertThat(firstCommands / CALLS).isBetween(0.6, 2.4);
+        // The median leaves out the calls that met an election or the shards' first upkeep.
+        assertThat(firstCommands.get(CALLS / 2)).isBetween(1.0, 2.0);
     }
 
     @ParameterizedTest
     @CsvSource({"end,100", "end,300000", "close,100"})
     void aRoutedCallNeedsNeitherAPlanNorAnEntryForItsWrite(String then, int size) {
-        double routed = commandsFor(then, size, OneEntryTest::routedTo);
-        double plain = commandsFor(then, size, OneEntryTest::plainAwayFrom);
+        double routed = commandsFor(CALLS, then, size, OneEntryTest::routedTo);
+        double plain = commandsFor(CALLS, then, size, OneEntryTest::plainAwayFrom);
 
         // It saves two commands for each call. The margin is for the shards' own upkeep.
         assertThat(plain - routed).isGreaterThan(1.5 * CALLS);
@@ -183,10 +187,10 @@ class OneEntryTest {
                 .doesNotContain("@");
     }
 
-    private static double commandsFor(String then, int size, UnaryOperator<String> idFor) {
+    private static double commandsFor(int calls, String then, int size, UnaryOperator<String> idFor) {
         double before = total("driftwood_consensus_batch_sum");
         var ids = new ArrayList<String>();
-        for (int call = 0; call < CALLS; call++) {
+        for (int call = 0; call < calls; call++) {
             String output = newOutput();
             ids.add(idFor.apply(output));
             assertThat(invoke(ids.getLast(), output, then, size).succeeded()).isTrue();
