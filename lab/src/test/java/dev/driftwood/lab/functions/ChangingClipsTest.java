@@ -136,9 +136,9 @@ class ChangingClipsTest extends NumberedClips {
     void aBroadcastMayWidenAtAnOpenGroup() {
         bench.ffmpeg(NUMBERED + "-c:v mpeg2video -aspect 4:3" + WITH_B_FRAMES + " narrow.ts");
         String stream = new String(bench.read("narrow.ts"), ISO_8859_1);
-        String header = "\0\0\1\u00B3\u0008\0\u0040";
+        String header = "\0\0\1\263\10\0\100";
         int middle = stream.length() / 2;
-        String widened = stream.substring(middle).replace(header + "\u0023", header + "\u0033");
+        String widened = stream.substring(middle).replace(header + "\43", header + "\63");
         bench.write("clip.ts", (stream.substring(0, middle) + widened).getBytes(ISO_8859_1));
 
         bench.runWorkflow("convert", "'source': 'b/clip.ts', 'output': 'b/out.mp4', 'max_side': 128")
