@@ -237,7 +237,7 @@ final class Forgery {
 
     /** The crop takes the place of the track's description of its colours, and what is left of that becomes filler. */
     static byte[] matroskaCroppedAtItsSides(byte[] clip, int pixels) {
-        int at = new String(clip, ISO_8859_1).indexOf("\u0055\u00B0");
+        int at = new String(clip, ISO_8859_1).indexOf("\125\260");
         int filler = 3 + (clip[at + 2] & 0x7F) - 10;
         var crop = ByteBuffer.wrap(clip).position(at);
         crop.putInt(0x54CC8100 | pixels).putInt(0x54DD8100 | pixels).putShort((short) (0xEC80 | filler));
