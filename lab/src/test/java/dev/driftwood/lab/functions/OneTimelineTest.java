@@ -105,7 +105,7 @@ class OneTimelineTest extends NumberedClips {
                 "whole.webm",
                 "clip.webm",
                 whole -> ByteBuffer.wrap(whole)
-                        .putDouble(new String(whole, ISO_8859_1).indexOf("\u0044\u0089\u0088") + 3, lengthMs)
+                        .putDouble(new String(whole, ISO_8859_1).indexOf("\104\211\210") + 3, lengthMs)
                         .array());
     }
 
@@ -137,7 +137,7 @@ class OneTimelineTest extends NumberedClips {
                 "whole.webm",
                 "clip.webm",
                 whole -> new String(whole, ISO_8859_1)
-                        .replaceFirst("\u0023\u00E3\u0083\u0084", "\u00EC\u0086\0\0")
+                        .replaceFirst("\043\343\203\204", "\354\206\0\0")
                         .getBytes(ISO_8859_1));
 
         convert("clip.webm").printed();
