@@ -20,3 +20,5 @@ An outside review named the 15 tests that were likeliest to fail next.
 | **Those that only compute run under `SCHED_IDLE`, on all cores** | Chosen. They take what the others leave, and give way at once. One core in eight belongs to nobody, so they never stand still |
 
 The lint and the test of the release now end before the first test starts. Packing the release also compiles the shipped functions on all cores, which the first cluster would otherwise do on its four.
+
+**Cost.** In one run on 32 cores the first test started after eight minutes, of which the lint took five and a half, mostly on one core. A third of the cores' time then stayed idle. The reckoning of 35 minutes for the whole, where it had been 27, was too low.
