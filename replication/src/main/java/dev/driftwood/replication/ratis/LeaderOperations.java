@@ -186,10 +186,13 @@ public final class LeaderOperations {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(proposed)
                 .build();
+        applier.awaitAnswer(proposed);
         // Straight to the division: the server would pass it through another thread first.
-        return failureOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+        var _ = failureOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+                .thenAccept(proposed.answer::complete);
+        return proposed.answer
                 .whenComplete((_, _) -> followers.allowRoundGap(Duration.ZERO))
-                .thenCompose(failure -> proposed.results.size() == batch.getCommandsCount()
+                .thenCompose(failure -> proposed.isApplied()
                         ? CompletableFuture.completedFuture(proposed.results)
                         : CompletableFuture.failedFuture(fateOf(proposed, failure)));
     }

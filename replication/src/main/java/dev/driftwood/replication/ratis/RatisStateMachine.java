@@ -24,10 +24,13 @@ import dev.driftwood.replication.wire.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -52,6 +55,7 @@ final class RatisStateMachine extends BaseStateMachine {
     /** A follower that keeps up puts off far fewer. */
     private static final int BACKLOG_ENTRIES = 256;
 
+    private final Set<Proposed> unanswered = ConcurrentHashMap.newKeySet();
     private final ReplicaHost host;
     private final ReplicaDatabase state;
     private final SegmentMetadataSyncPatch segments;
@@ -100,9 +104,16 @@ final class RatisStateMachine extends BaseStateMachine {
         volatile boolean reachedLog;
         volatile List<Reply> results = List.of();
 
+        /** Why Ratis says that it has failed, if it does. */
+        final CompletableFuture<Optional<String>> answer = new CompletableFuture<>();
+
         Proposed(Batch batch) {
             this.batch = batch;
             content = unsafeWrap(batch.toByteArray());
+        }
+
+        boolean isApplied() {
+            return results.size() == batch.getCommandsCount();
         }
 
         @Override
@@ -210,6 +221,18 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
         return flushed;
+    }
+
+    /** Call it before the entry is submitted. */
+    void awaitAnswer(Proposed proposed) {
+        unanswered.add(proposed);
+        var _ = proposed.answer.whenComplete((_, _) -> unanswered.remove(proposed));
+    }
+
+    /** Ratis never answers an entry that it applies just as the lead ends, since giving its permit back then throws. */
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> failed) {
+        unanswered.stream().filter(Proposed::isApplied).forEach(each -> each.answer.complete(Optional.empty()));
     }
 
     @Override
