@@ -227,6 +227,7 @@ A cluster is [founded only on request](../1545-a-cluster-is-founded-only-on-requ
 - [3931](../3931-a-full-disk-says-why-it-refuses.md) A full disk says why it refuses entries
 - [5007](../5007-revive-left-a-shard-waiting.md) `revive` left a shard waiting for an entry that was lost
 - [5008](../5008-ratis-never-answered-an-entry.md) Ratis never answered an entry that it applied as the lead ended
+- [5009](../5009-a-read-was-judged-by-a-second-look.md) A failed read was judged by a second look
 - [5300](../5300-a-returning-node-ran-out-of-memory.md) A returning node ran out of memory while it caught up
 - [5301](../5301-replicas-filled-the-heap.md) Replicas filled the heap
 - [5302](../5302-a-slow-disk-took-a-node-past-its-memory.md) A slow disk took a node past its memory

@@ -3,7 +3,6 @@ package dev.driftwood.replication.state;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.FatalError;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -55,7 +54,7 @@ public class DamagedReplicaException extends RuntimeException {
      * @throws DamagedReplicaException if it is
      */
     public static IOException ofFailedRead(Path file, IOException failure) {
-        if (isUnreadable(failure) || Files.isDirectory(file)) {
+        if (isUnreadable(failure) || String.valueOf(failure.getMessage()).endsWith("Is a directory")) {
             throw new DamagedReplicaException("the disk cannot read " + file + ": " + failure.getMessage(), failure);
         }
         return failure;
