@@ -22,3 +22,5 @@ An outside review named the 15 tests that were likeliest to fail next.
 The lint and the test of the release now end before the first test starts. Packing the release also compiles the shipped functions on all cores, which the first cluster would otherwise do on its four.
 
 **Cost.** In one run on 32 cores the first test started after eight minutes, of which the lint took five and a half, mostly on one core. A third of the cores' time then stayed idle. The reckoning of 35 minutes for the whole, where it had been 27, was too low.
+
+**What two cores showed.** `InvocationWorkloadTest` ran its load in the common pool, which then has one thread. The Java client's replies arrive through that pool, so none did. The load now has its own thread, and the client's reliance on the pool is a known issue.

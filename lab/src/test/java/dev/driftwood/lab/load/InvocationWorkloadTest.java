@@ -64,7 +64,9 @@ class InvocationWorkloadTest {
                     URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
             var workload = new InvocationWorkload(List.of(node), _ -> new Echo(Duration.ZERO), new SplittableRandom(1));
 
-            var run = CompletableFuture.supplyAsync(() -> workload.openLoop(500, Duration.ofMillis(200)));
+            // Not in the common pool, which on two cores has one thread, and the replies arrive through that.
+            var run = CompletableFuture.supplyAsync(
+                    () -> workload.openLoop(500, Duration.ofMillis(200)), Thread::startVirtualThread);
             await().atMost(Duration.ofSeconds(30)).until(() -> arrived.get() >= 70);
             release.complete(null);
 
