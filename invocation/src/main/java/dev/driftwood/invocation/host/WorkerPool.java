@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,6 +246,19 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
     /** How much of a core each running turn would get if guests had the cores to themselves. */
     private double fairShare() {
         return Math.min(1, (double) cores / Math.max(1, shortLane.running.size() + longLane.running.size()));
+    }
+
+    /** See {@link EffectiveCpuShare}. */
+    synchronized double cpuShare() {
+        return share.value();
+    }
+
+    /** Its turn, if that has a core. */
+    synchronized Optional<GuestTurn> runningTurnOf(Attempt attempt) {
+        return Stream.of(shortLane, longLane, backgroundLane)
+                .flatMap(lane -> lane.running.stream())
+                .filter(turn -> turn.attempt.equals(attempt))
+                .findAny();
     }
 
     public int count() {
