@@ -3,6 +3,7 @@ package dev.driftwood.node;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.Libc;
+import dev.driftwood.continuation.ThreadScheduling;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.node.config.BadConfiguration;
 import dev.driftwood.node.config.NodeConfig;
@@ -50,6 +51,7 @@ public final class Main {
     /** Returns the process's exit status. */
     public static int run(Optional<Path> configFile, Map<String, String> environment) {
         Libc.stopTranslatingErrors();
+        ThreadScheduling.PLATFORM.applyToThisThread();
         try {
             FifoVirtualThreadScheduler.install();
         } catch (ReflectiveOperationException e) {
