@@ -28,6 +28,7 @@ import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
+import dev.driftwood.invocation.host.AttemptLocator;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
@@ -38,6 +39,7 @@ import dev.driftwood.invocation.host.HomeRecoverySupervisor;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
+import dev.driftwood.invocation.host.ProgressWatch;
 import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.RankClockGossip;
 import dev.driftwood.invocation.host.WaitingSends;
@@ -175,7 +177,8 @@ public final class InvocationService implements AutoCloseable {
         heat = cluster.store().heat();
         controller = cluster.admission();
         var functionProfiles = new FunctionProfiles();
-        var peerLoadTable = new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
+        var peerLoadTable = new PeerLoadTable(
+                transport, cluster.maps(), cluster.groups()::leader, cluster.liveness(), cluster.store(), workers);
         var earlyRuns = new EarlyRunService(transport, cluster.maps(), clock);
         var homes = new HomeClient(
                 cluster.groups(),
@@ -215,10 +218,12 @@ public final class InvocationService implements AutoCloseable {
             tracing.export(ended);
             completionNotifier.announce(ended);
         };
-        var shipping = new ContinuationShipper(
-                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, sends, metrics);
-        var drafts = new RenditionOutputTransfer(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
+        attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
+        var locator = new AttemptLocator(transport, attemptHeartbeats, workers, clock);
+        var shipping = new ContinuationShipper(
+                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, sends, locator, metrics);
+        var drafts = new RenditionOutputTransfer(transport, memory);
         var coordinator = new CommitCoordinator(
                 homes,
                 claims,
@@ -254,7 +259,6 @@ public final class InvocationService implements AutoCloseable {
                                 new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store)),
                         cluster.store(),
                         InstantSource.system()));
-        attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),
                 handler,
@@ -308,6 +312,7 @@ public final class InvocationService implements AutoCloseable {
                         statistics,
                         tracing,
                         new SpeculationBudget(),
+                        new ProgressWatch(locator, peerLoadTable::hedgeRule, host::lag, clock),
                         new SecondSends(homes, clock),
                         clock),
                 lostWrites::checked);

@@ -15,6 +15,10 @@ final class SpeculationBudget {
 
     private final AtomicLong savedNanos = new AtomicLong();
 
+    boolean canAfford(Duration cpu) {
+        return savedNanos.get() >= cpu.plus(COMMIT_CPU).toNanos();
+    }
+
     boolean tryHedge(Duration cpu) {
         long cost = cpu.plus(COMMIT_CPU).toNanos();
         return savedNanos.getAndUpdate(saved -> saved >= cost ? saved - cost : saved) >= cost;

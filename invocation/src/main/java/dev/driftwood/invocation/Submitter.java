@@ -11,8 +11,10 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.home.SecondSends;
+import dev.driftwood.invocation.host.AttemptWatch;
 import dev.driftwood.invocation.host.GatewayNode;
 import dev.driftwood.invocation.host.WaitingSends;
+import dev.driftwood.invocation.placement.HedgeRule;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
@@ -20,6 +22,7 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import java.time.Duration;
 import java.util.Collections;
@@ -34,6 +37,7 @@ record Submitter(
         InvocationStatistics statistics,
         Tracing tracing,
         SpeculationBudget speculation,
+        AttemptWatch watch,
         SecondSends secondSends,
         MonotonicClock clock) {
     /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
@@ -41,11 +45,8 @@ record Submitter(
 
     private static final Duration ASK_INTERVAL = Duration.ofSeconds(1);
 
-    /** An attempt that has not ended by then is slow or lost, and a hedge may still be on time. */
-    private static final Duration HEDGE_AFTER = Duration.ofMillis(600);
-
-    /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
-    private static final int LAGS_IN_PATIENCE = 8;
+    /** A client that waits no longer than this is not waiting for the end. */
+    private static final Duration SHORT_WAIT = Duration.ofMillis(600);
 
     /** Home is asked once more when the wait is over. */
     private static final Duration LAST_ASK_PATIENCE = Duration.ofMillis(500);
@@ -70,11 +71,10 @@ record Submitter(
                 send.noteSlowHome();
             }
             boolean startsEarly = startsEarly(permit, send, wait);
-            Deadline overdueAt =
-                    Deadline.after(clock, HEDGE_AFTER.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+            Deadline overdueAt = Deadline.after(clock, HedgeRule.FIRST_LOOK);
             boolean mayAwaitCommit = startsEarly && mayAwaitCommit(request, wait);
-            Runnable ifOverdue = () -> hedge(send, waiter, mayAwaitCommit, false);
-            waiter.ifAttemptIsLost(() -> hedge(send, waiter, mayAwaitCommit, true));
+            Runnable ifOverdue = () -> hedgeIfBehind(send, waiter, mayAwaitCommit);
+            waiter.ifAttemptIsLost(node -> hedge(send, waiter, mayAwaitCommit, node, true));
             if (startsEarly) {
                 send.runThenAccept(host, mayAwaitCommit, overdueAt, ifOverdue);
             } else if (permit.knownObstacle().isPresent()) {
@@ -97,9 +97,12 @@ record Submitter(
                     && !overdueAt.hasPassed()
                     && overdueAt.remaining().compareTo(wait) < 0
                     && waiter.await(overdueAt).isEmpty()) {
-                hedge(send, waiter, false, false);
+                hedgeIfBehind(send, waiter, false);
             }
             Entry entry = await(verdict, waiter, deadline);
+            if (entry.hasEnding() && waiter.isHedged()) {
+                watch.stopAll(request);
+            }
             learnFrom(verdict, entry);
             return new Result.Recorded(entry);
         } finally {
@@ -136,7 +139,7 @@ record Submitter(
     }
 
     private static boolean waitsForTheEnd(Duration wait) {
-        return wait.compareTo(HEDGE_AFTER) > 0;
+        return wait.compareTo(SHORT_WAIT) > 0;
     }
 
     /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
@@ -164,29 +167,44 @@ record Submitter(
                 || host.hasRivals(request.getCode().getHash());
     }
 
+    private void hedgeIfBehind(PendingSubmission send, WaitingSends.Waiter waiter, boolean mayAwaitCommit) {
+        Duration cpu = host.usualCpu(send.request().getCode().getHash());
+        if (mayBeHedged(send.request(), cpu) && speculation.canAfford(cpu)) {
+            watch.whenBehind(waiter, cpu, node -> hedge(send, waiter, mayAwaitCommit, node, false));
+        }
+    }
+
+    private boolean mayBeHedged(Request request, Duration usualCpu) {
+        return usualCpu.isPositive() && !FunctionSettings.mayFetch(request.getCode()) && !isHeldBack(request);
+    }
+
     /**
-     * Starts a rival to an attempt that is overdue, in case that is lost, or is stuck on a slow node or disk. Home lets only
-     * one of them commit, as with any two attempts. A hedge takes only an idle core: when the cluster is busy,
-     * attempts are slow because they queue, and doubling them would only lengthen the queue.
+     * Starts a rival to an attempt that is lost, or is stuck on a slow node or disk. Home lets only one of them commit, as with any two
+     * attempts.
      *
-     * @param isLost whether the attempt's node has fallen silent. The hedge then doubles nothing, and is admitted as a retry
+     * @param isLost whether the attempt's node has fallen silent. The hedge then doubles nothing, and so needs no budget
      */
-    private void hedge(PendingSubmission send, WaitingSends.Waiter waiter, boolean mayAwaitCommit, boolean isLost) {
+    private void hedge(
+            PendingSubmission send,
+            WaitingSends.Waiter waiter,
+            boolean mayAwaitCommit,
+            NodeId stuckAt,
+            boolean isLost) {
         Request request = send.request();
-        String code = request.getCode().getHash();
-        Duration cpu = host.usualCpu(code);
-        if (cpu.isPositive()
-                && !FunctionSettings.mayFetch(request.getCode())
-                && !isHeldBack(request)
-                && waiter.takeHedge(
-                        () -> isLost ? host.admitRetry(cpu) : host.admitHedge(code) && speculation.tryHedge(cpu))
+        Duration cpu = host.usualCpu(request.getCode().getHash());
+        if (mayBeHedged(request, cpu)
+                && waiter.takeHedge(() -> (isLost || speculation.tryHedge(cpu)) && host.admitRetry(cpu))
                 && send.prepareHedge()) {
+            if (!isLost) {
+                send.noteRival();
+            }
             host.startHedge(
                     request,
                     send.age(),
                     PackedEarlyStart.newBuilder()
                             .setMayAwaitCommit(mayAwaitCommit)
-                            .build());
+                            .build(),
+                    stuckAt);
         }
     }
 

@@ -150,6 +150,7 @@ class CrowdedGatewayTest {
                 null,
                 Tracing.OFF,
                 new SpeculationBudget(),
+                new HedgingAtOnce(),
                 new SecondSends(homes, clock),
                 clock);
     }

@@ -33,8 +33,8 @@ class HeldUpSendsTest {
     @Test
     @SuppressWarnings("NullAway") // The send gets no further.
     void aNodeThatHasStoodStillRefusesWhatItReadsAndDoesNotPassItOn() {
-        var submitter =
-                new Submitter(homes, LookUps.breakerOfOneHealthyShard(), null, null, null, null, null, null, clock);
+        var submitter = new Submitter(
+                homes, LookUps.breakerOfOneHealthyShard(), null, null, null, null, null, null, null, clock);
         var gateway = new Invocations(null, submitter, entry -> entry);
         runFor(TICK);
         clock.sleep(KEPT);

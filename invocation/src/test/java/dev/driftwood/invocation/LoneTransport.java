@@ -20,8 +20,12 @@ public final class LoneTransport {
 
     /** It has heard of these peers. */
     public static Transport open(Transport.Directory directory) throws IOException {
+        return open(SELF, directory);
+    }
+
+    public static Transport open(NodeId self, Transport.Directory directory) throws IOException {
         var anyPort = new Address("127.0.0.1", 0);
         var settings = new Transport.Settings(anyPort, anyPort, new ClusterSecret("known to this test alone"), 1 << 20);
-        return new Transport(SELF, settings, directory, new SimpleMeterRegistry());
+        return new Transport(self, settings, directory, new SimpleMeterRegistry());
     }
 }

@@ -86,7 +86,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         () -> false,
                         new RankClock(clock, Instant.EPOCH),
                         clock),
-                new Submitter(homes, breaker, null, null, null, null, new SpeculationBudget(), null, clock),
+                new Submitter(homes, breaker, null, null, null, null, new SpeculationBudget(), null, null, clock),
                 entry -> entry);
         return invocations.invoke(
                 new InvocationRequest(id, "count", "{}", Grants.of(Code.getDefaultInstance())), Duration.ZERO);

@@ -40,6 +40,7 @@ public final class SimulatedGateway {
                 new InvocationStatistics(InstantSource.fixed(Instant.EPOCH), new CompositeMeterRegistry()),
                 Tracing.OFF,
                 new SpeculationBudget(),
+                new HedgingAtOnce(),
                 new SecondSends(homes, clock),
                 clock);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -75,6 +76,7 @@ public final class PendingSubmission {
 
     private final AtomicReference<State> state = new AtomicReference<>(OPEN);
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    private final AtomicBoolean hasRival = new AtomicBoolean();
     private volatile Count count = Count.NONE;
     private volatile boolean isRunAccountedFor;
     private volatile boolean hasSlowHome;
@@ -125,6 +127,11 @@ public final class PendingSubmission {
             }
         }
         return !verdict.isDone() || mayBeRunning();
+    }
+
+    /** It has two attempts from now on. The first of them to give way to overload only stops, since the other may yet be on time. */
+    public void noteRival() {
+        hasRival.set(true);
     }
 
     /** Whether it has neither been accepted nor taken that count back. */
@@ -184,6 +191,9 @@ public final class PendingSubmission {
                     .setIsOpen(true)
                     .setArguments(request.getArguments())
                     .build();
+        }
+        if (first.getBlocked().getIsOverloaded() && state.get() instanceof Open && hasRival.getAndSet(false)) {
+            return Acceptance.getDefaultInstance();
         }
         isRunAccountedFor = true;
         boolean carriedStep = leaveOpen(first);

@@ -20,6 +20,7 @@ import dev.driftwood.invocation.wire.PackedEarlyStart;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.ShippedAttempt;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.InvalidModuleException;
 import java.io.UncheckedIOException;
@@ -88,11 +89,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         return admission.screensOut(admission.classify(send, isShared), isShared);
     }
 
-    @Override
-    public boolean admitHedge(String code) {
-        return admission.admitHedge(code);
-    }
-
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }
@@ -126,7 +122,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
         return attemptHeartbeats.hasRivals(code);
     }
 
-    @Override
+    /** How long messages now wait for a thread. */
     public Duration lag() {
         return admission.schedulingDelay();
     }
@@ -152,8 +148,9 @@ public final class AttemptExecutor implements InvocationRecovery.Runner, Gateway
     }
 
     @Override
-    public void startHedge(Request request, Duration age, PackedEarlyStart terms) {
+    public void startHedge(Request request, Duration age, PackedEarlyStart terms, NodeId avoided) {
         LocalAttempt visit = visit(Attempt.beginEarly(request, here, age, terms));
+        visit.attempt().journey().avoid(avoided);
         welcome(visit, function -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 

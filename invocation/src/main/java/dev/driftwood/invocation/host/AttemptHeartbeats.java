@@ -83,6 +83,13 @@ public final class AttemptHeartbeats {
         return contested.hasRivals(code);
     }
 
+    List<LocalAttempt> visitsOf(SendId send) {
+        return visits.stream()
+                .filter(visit -> visit.attempt().request().getSeed() == send.seed()
+                        && visit.attempt().id().equals(send.id()))
+                .toList();
+    }
+
     public int attemptsHere() {
         return visits.size();
     }

@@ -59,6 +59,7 @@ public final class ContinuationShipper implements AttemptShipper {
     private final FunctionProfiles functionProfiles;
     private final PeerSuspicion liveness;
     private final WaitingSends sends;
+    private final AttemptLocator locator;
     private final DistributionSummary shipped;
 
     public ContinuationShipper(
@@ -68,8 +69,10 @@ public final class ContinuationShipper implements AttemptShipper {
             PeerLoadTable peerLoadTable,
             FunctionProfiles functionProfiles,
             WaitingSends sends,
+            AttemptLocator locator,
             MeterRegistry metrics) {
         this.sends = sends;
+        this.locator = locator;
         this.transport = transport;
         this.memory = memory;
         this.liveness = liveness;
@@ -115,6 +118,7 @@ public final class ContinuationShipper implements AttemptShipper {
             learnFrom(node, receipt, attempt.journey());
             if (receipt.getTaken()) {
                 shipped.record(size);
+                locator.noteDeparture(attempt.request(), attempt.task().isPresent(), node);
                 if (attempt.task().isEmpty()) {
                     sends.noteShipped(attempt.request(), node);
                 }

@@ -168,13 +168,6 @@ public final class InvocationAdmission {
                 && controller.admitFor(AdmissionFlow.BACKGROUND, costOf(new Kind(code, true)), TIME_TO_SEND);
     }
 
-    /** A rival to a call that is only slow. A core that is idle for a moment between queues will not do. */
-    boolean admitHedge(String code) {
-        Duration wait = cores.waitFor(false);
-        controller.noteWaitForCore(wait);
-        return !controller.hasLatelyQueued() && wait.isZero() && admitBackground(code);
-    }
-
     /** Whether this node can take an attempt that has been accepted already, by recovery or from another node. */
     public boolean hasRoom() {
         return !isLeaving && cores.waitFor(false).compareTo(FULL_QUEUE) < 0 && hasMemory.getAsBoolean();

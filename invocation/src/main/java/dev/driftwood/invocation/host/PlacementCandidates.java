@@ -14,13 +14,9 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The nodes that could run a leg which reads one key, by one map. No answer costs more in a larger cluster. */
 final class PlacementCandidates {
-    private static final int NEAR_BYSTANDERS = 4;
-    private static final int FAR_BYSTANDERS = 4;
-
     /** A draw makes do with fewer than it wants once it has looked at so many. */
     private static final int MOST_LOOKED_AT = 32;
 
@@ -53,32 +49,39 @@ final class PlacementCandidates {
         return draw(holders.size(), holders::get, _ -> true, holders.size());
     }
 
-    /**
-     * As many as there are holders, out of {@code count} servers. A deputy has work enough of its own, and a copy for it. So it goes
-     * by the holders alone, as they do.
-     */
+    /** As many as there are holders, out of {@code count} servers. */
     List<Candidate> servers(MemberRing ring, int count) {
-        int deputies = count >= ring.nodes().size() ? ring.nodes().size() : Math.max(0, count - holders.size());
-        boolean isDeputy = !holders.contains(self) && ring.rankOf(self, key) < deputies;
+        int deputies = deputiesAmong(ring, count);
         IntFunction<NodeId> server = i -> i < holders.size() ? holders.get(i) : ring.deputy(key, i - holders.size());
-        return draw(holders.size() + (isDeputy ? 0 : deputies), server, _ -> true, holders.size()).stream()
+        return draw(holders.size() + deputies, server, _ -> true, holders.size()).stream()
                 .map(drawn -> new Candidate(drawn.node(), true, drawn.isNearHolder()))
                 .toList();
     }
 
-    List<Candidate> bystanders(MemberRing ring) {
-        List<List<NodeId>> near = racks.stream().map(ring::nodesIn).toList();
-        int nearCount = near.stream().mapToInt(List::size).sum();
-        Predicate<NodeId> isBystander = node -> !holders.contains(node);
-        return Stream.concat(
-                        draw(nearCount, i -> nodeAt(near, i), isBystander, NEAR_BYSTANDERS).stream(),
-                        draw(
-                                ring.nodes().size(),
-                                ring.nodes()::get,
-                                isBystander.and(node -> !isNearAHolder(node)),
-                                FAR_BYSTANDERS)
-                                .stream())
+    /** Those of the nodes that take work. One that is among {@code count} servers passes for a holder. */
+    List<Candidate> among(List<NodeId> nodes, MemberRing ring, int count) {
+        int deputies = deputiesAmong(ring, count);
+        return nodes.stream()
+                .filter(node -> ring.rankOf(node, key) < ring.nodes().size()
+                        && liveness.healthOf(node).mayTakeWork())
+                .map(node -> new Candidate(
+                        node, holders.contains(node) || ring.rankOf(node, key) < deputies, isNearAHolder(node)))
                 .toList();
+    }
+
+    /** A deputy has work enough of its own, and a copy for it. So it goes by the holders alone, as they do. */
+    private int deputiesAmong(MemberRing ring, int count) {
+        int deputies = count >= ring.nodes().size() ? ring.nodes().size() : Math.max(0, count - holders.size());
+        return !holders.contains(self) && ring.rankOf(self, key) < deputies ? 0 : deputies;
+    }
+
+    /** At most one, which is as likely to be drawn from the holders' racks as from the whole cluster. */
+    List<Candidate> bystander(MemberRing ring) {
+        List<List<NodeId>> from = ThreadLocalRandom.current().nextBoolean()
+                ? racks.stream().map(ring::nodesIn).toList()
+                : List.of(ring.nodes());
+        int count = from.stream().mapToInt(List::size).sum();
+        return draw(count, i -> nodeAt(from, i), node -> !holders.contains(node), 1);
     }
 
     private static NodeId nodeAt(List<List<NodeId>> racks, int index) {

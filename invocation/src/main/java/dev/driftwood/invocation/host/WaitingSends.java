@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sends whose clients wait at this gateway, for the claims and the endings that their attempts bring. Thread-safe. */
@@ -106,7 +107,7 @@ public final class WaitingSends {
             NodeId node = waiter.shippedTo;
             if (node != null && isSilent.test(node, waiter.send.age())) {
                 waiter.shippedTo = null;
-                background.execute(waiter.ifLost);
+                background.execute(() -> waiter.ifLost.accept(node));
             }
         }
     }
@@ -121,11 +122,11 @@ public final class WaitingSends {
     public final class Waiter implements AutoCloseable {
         private final PendingSubmission send;
         private final CompletableFuture<Entry> ending = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
         private Optional<Budget.Lease> paid = Optional.empty();
-        private boolean isClosed;
         private boolean isHedged;
         private volatile @Nullable NodeId shippedTo;
-        private volatile Runnable ifLost = () -> {};
+        private volatile Consumer<NodeId> ifLost = _ -> {};
 
         private Waiter(PendingSubmission send) {
             this.send = send;
@@ -133,7 +134,7 @@ public final class WaitingSends {
 
         /** An ending that finds no memory is dropped, and the waiter asks home for it. */
         private synchronized void deliver(Entry ended) {
-            if (isClosed || paid.isPresent()) {
+            if (closing.isDone() || paid.isPresent()) {
                 return;
             }
             int bytes = ended.getSerializedSize();
@@ -141,17 +142,31 @@ public final class WaitingSends {
             paid.ifPresent(_ -> ending.complete(ended));
         }
 
-        public void ifAttemptIsLost(Runnable task) {
+        PendingSubmission send() {
+            return send;
+        }
+
+        /** The task is given the node that has fallen silent. */
+        public void ifAttemptIsLost(Consumer<NodeId> task) {
             ifLost = task;
         }
 
         /** A send has one hedge at most, since its function may be what kills nodes. */
         public synchronized boolean takeHedge(BooleanSupplier isAdmitted) {
-            if (isClosed || isHedged) {
+            if (closing.isDone() || isHedged || ending.isDone()) {
                 return false;
             }
             isHedged = isAdmitted.getAsBoolean();
             return isHedged;
+        }
+
+        public synchronized boolean isHedged() {
+            return isHedged;
+        }
+
+        /** Waits until then, unless it is closed before. Returns whether it could still take a hedge. */
+        boolean staysUnhedged(Deadline until) {
+            return !isHedged() && !until.awaitDone(closing) && !isHedged();
         }
 
         public Optional<Entry> await(Deadline deadline) {
@@ -160,7 +175,7 @@ public final class WaitingSends {
 
         @Override
         public synchronized void close() {
-            isClosed = true;
+            closing.complete(true);
             paid.ifPresent(Budget.Lease::close);
             var key = SendId.of(send.request());
             if (send.mayBeRunning() && !send.isAwaitingHome()) {

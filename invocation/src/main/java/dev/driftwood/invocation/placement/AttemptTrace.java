@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -23,7 +24,7 @@ public final class AttemptTrace {
     public static final Duration DUE_AFTER = Duration.ofSeconds(1);
 
     /** A commit on busy nodes can take this long. */
-    private static final Duration TIME_TO_COMMIT = Duration.ofMillis(300);
+    static final Duration TIME_TO_COMMIT = Duration.ofMillis(300);
 
     /** An attempt whose bytes arrive within this time of its beginning can still compute and commit within a second. */
     public static final Duration READ_WITHIN = Duration.ofMillis(600);
@@ -56,12 +57,14 @@ public final class AttemptTrace {
     private long admissionMicros;
     private long readBytesBefore;
     private final Set<NodeId> refusers = new HashSet<>();
+    private final Set<NodeId> avoided = new HashSet<>();
     private volatile long reportedAtMicros;
     private volatile int legs;
-    private long cpuNanos;
-    private ExecutionLeg leg;
+    private volatile long cpuNanos;
+    private volatile ExecutionLeg leg;
+    private volatile long legBeganAtNanos;
     private boolean hasMovedOnThisLeg;
-    private boolean isAwaited;
+    private volatile boolean isAwaited;
     private final boolean stays;
 
     /** The size of the continuation that has just arrived, until it has resumed. Otherwise 0. */
@@ -80,6 +83,7 @@ public final class AttemptTrace {
         reportedAtMicros = shipped.getReportedAtMicros();
         cpuNanos = shipped.getCpuNanos();
         leg = shipped.hasLeg() ? ExecutionLeg.unpack(shipped.getLeg()) : ExecutionLeg.START;
+        legBeganAtNanos = here.clock().nanos();
         hasMovedOnThisLeg = arrivedBytes > 0;
         stays = shipped.getTask().getStays();
         isAwaited = shipped.getTask().getIsAwaited();
@@ -118,6 +122,7 @@ public final class AttemptTrace {
         readBytesBefore = 0;
         cpuNanos = 0;
         leg = ExecutionLeg.START;
+        legBeganAtNanos = clock().nanos();
         isAwaited = false;
     }
 
@@ -127,8 +132,8 @@ public final class AttemptTrace {
         hops.stream()
                 .limit(Math.max(0, MAX_HOPS * 7 / 8 - trace.size()))
                 .forEach(hop -> trace.add(hop.toBuilder().setTask(task + 1).build()));
-        cpuNanos += taskCpuNanos;
-        leg = leg.afterCharging(taskCpuNanos);
+        cpuNanos = cpuNanos() + taskCpuNanos;
+        leg = leg().afterCharging(taskCpuNanos);
     }
 
     public ShippedAttempt.Builder pack() {
@@ -171,6 +176,7 @@ public final class AttemptTrace {
         int ordinal = legsBegun.merge(ExecutionLeg.Kind.of(effect).name(), 1, Integer::sum) - 1;
         legs = legs() + 1;
         leg = ExecutionLeg.after(effect, ordinal, cpuNanos);
+        legBeganAtNanos = clock().nanos();
     }
 
     private void endLeg() {
@@ -182,7 +188,28 @@ public final class AttemptTrace {
 
     /** What is left of this leg. */
     public LegForecast forecast() {
-        return here.habits().forecast(code, leg).less(leg.readBytes(), cpuNanos - leg.cpuBeforeNanos());
+        return forecastAfter(0);
+    }
+
+    /** The same, during a turn that has used so much. Any thread may ask. */
+    public LegForecast forecastAfter(long cpuNanosOfTurn) {
+        ExecutionLeg now = leg;
+        return here.habits()
+                .forecast(code, now)
+                .less(now.readBytes(), cpuNanos + cpuNanosOfTurn - now.cpuBeforeNanos());
+    }
+
+    /** Since the leg began, or came to this node. Any thread may ask. */
+    public long nanosOnLeg() {
+        return clock().nanos() - legBeganAtNanos;
+    }
+
+    /** What reading an object that is only being opened usually takes, if that is long and could be done elsewhere. */
+    Optional<LegForecast> longReadingOf(String key) {
+        int ordinal = legsBegun.getOrDefault(ExecutionLeg.Kind.READ.name(), 0);
+        return here.habits()
+                .usual(code, new ExecutionLeg(ExecutionLeg.Kind.READ, ordinal, key, 0, 0, 0, 0))
+                .filter(reading -> !reading.isShort() && !stays);
     }
 
     /** What this node knows of functions. */
@@ -192,7 +219,7 @@ public final class AttemptTrace {
 
     /** A function moves at most once on a leg, so it never bounces without progress. Nor is any node asked twice. */
     public boolean mayGoTo(NodeId other) {
-        return mayMove() && !refusers.contains(other);
+        return mayMove() && !refusers.contains(other) && !avoided.contains(other);
     }
 
     /** Says that other invocations wait to share what it computes. */
@@ -210,6 +237,11 @@ public final class AttemptTrace {
 
     boolean mayMove() {
         return !hasMovedOnThisLeg && !stays;
+    }
+
+    /** For a hedge, which should not follow its rival. It holds until the attempt moves. Call it before the attempt runs. */
+    public void avoid(NodeId other) {
+        avoided.add(other);
     }
 
     public void refusedBy(NodeId other) {
@@ -235,7 +267,7 @@ public final class AttemptTrace {
                     .build());
         }
         if (effect instanceof Effect.Read read) {
-            leg = leg.having(read);
+            leg = leg().having(read);
         }
         arrivedBytes = 0;
     }

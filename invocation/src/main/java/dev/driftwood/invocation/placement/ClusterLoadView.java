@@ -4,7 +4,6 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.wire.Quote;
 import dev.driftwood.net.identity.NodeId;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** What one node can find out about where a function could run. No suspect is ever named. */
 public interface ClusterLoadView {
@@ -29,17 +28,20 @@ public interface ClusterLoadView {
     /** Who should run a leg that reads the key: as many as it has holders, drawn from its {@link HotObjectServers}. */
     List<Candidate> servers(String key, LegForecast leg);
 
-    /** A few other nodes, drawn at random: some in the holders' racks, and some anywhere. */
-    List<Candidate> bystanders(String key);
+    /** The few nodes that have quoted last, whether they serve the key or not. */
+    List<Candidate> latelyHeard(String key, LegForecast leg);
 
-    /** Asks them all at once. It returns early with an offer that is good enough, and leaves out slow replies. */
-    List<Offer> ask(List<Candidate> candidates, Effect.Read read, Predicate<Offer> isGoodEnough);
+    /** Asks them for quotes, which {@link #recall} has once they arrive. It never waits. Call it just before the key's look-up. */
+    void ask(String key, List<Candidate> candidates);
 
-    /** Their last offers, less the time that has passed. This sends nothing. */
+    /** Likewise, but only now and then, asks a node that does not hold the key. */
+    void askABystander(String key);
+
+    /** What they can be expected to offer now. This sends nothing. */
     List<Offer> recall(List<Candidate> candidates);
 
-    /** The mean of the waits that other nodes have lately quoted for a long leg. */
-    long usualWaitNanos();
+    /** The mean of the shares of a core that other nodes have lately quoted. */
+    double usualCpuShare();
 
     /** The measured speed of the path from here. */
     double nanosPerByteTo(NodeId node);

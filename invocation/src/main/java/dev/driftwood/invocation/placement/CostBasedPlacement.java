@@ -10,13 +10,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Resumes a function wherever its next leg costs least: here, at a holder, or at an idle node that pulls.
  *
  * <p>Load figures are stale within one function's running time, and stale figures send a herd to whoever was idle last.
- * So it asks: the holders first, and others only if those are busy. Asking takes CPU too, so it leaves out those who
- * could not win even if nothing had joined their queues since they last spoke.
+ * So it asks an object's servers when the object is opened, and their answers arrive beside the look-up's. The first read
+ * is placed by those that have come, and waits for none.
  *
  * <p>Only reads move a function. A write's bytes are part of its continuation, so sending them alone is never dearer.
  */
@@ -48,10 +49,14 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
      */
     private static final int DISK_WAITS_OF_A_PULL = 2;
 
-    private static final int BYSTANDERS_ASKED = 2;
-
     @Override
     public PlacementDecision choose(Effect effect, Continuation rest, AttemptTrace attemptTrace) {
+        if (effect instanceof Effect.Open(String key)) {
+            attemptTrace.longReadingOf(key).ifPresent(leg -> {
+                market.ask(key, market.servers(key, leg));
+                market.askABystander(key);
+            });
+        }
         if (!(effect instanceof Effect.Read read) || !attemptTrace.mayMove()) {
             return PlacementDecision.HERE;
         }
@@ -65,7 +70,7 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
         // A copy would serve about as many runs as have opened the object here in the last second, besides this one.
         double opens = market.opensPerSecondHere(read.key());
         double sharers = read.objectBytes() <= market.cacheBytes() ? Math.max(1, opens - 1) : 1;
-        var placementCostModel = new PlacementCostModel(leg, read.objectBytes(), sharers);
+        var placementCostModel = new PlacementCostModel(leg, read.objectBytes(), sharers, market.usualCpuShare());
 
         boolean isDear = isLegNew
                 ? isDearHere(read, attemptTrace, placementCostModel, here)
@@ -91,7 +96,9 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
             return placementCostModel.run(here) > 0;
         }
         return placementCostModel.run(here) > (placementCostModel.leg().isShort() ? SHORT_LEGS_PATIENCE_NANOS : 0)
-                && new Search(read, attemptTrace, placementCostModel, 0, here).hasRival();
+                && !new Search(read, attemptTrace, placementCostModel, 0, here)
+                        .cheapest()
+                        .equals(here);
     }
 
     /** The offers that one decision gathers. */
@@ -117,56 +124,26 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
             offers.add(here);
         }
 
-        /** Whether any other node could win, by what they last said. */
-        boolean hasRival() {
-            offers.addAll(market.recall(servers()));
-            return !best().equals(here)
-                    || (mayAskBystanders() && !hopefulBystanders().isEmpty());
-        }
-
         Offer cheapest() {
-            List<Candidate> servers = here.quote().getHasBytes()
-                    ? market.recall(servers()).stream()
-                            .filter(last -> cost(last) < cost(here))
-                            .map(Offer::from)
-                            .toList()
-                    : servers();
-            offers.addAll(placementCostModel.offersOf(servers, read, market));
-            if (mayAskBystanders()) {
-                offers.addAll(market.ask(hopefulBystanders(), read, offer -> placementCostModel.run(offer) == 0));
-            }
-            return best();
-        }
-
-        private List<Candidate> servers() {
-            return allowed(
-                    read.objectBytes() <= market.cacheBytes()
-                            ? market.servers(read.key(), placementCostModel.leg())
-                            : market.holders(read.key()));
-        }
-
-        private boolean mayAskBystanders() {
-            return !placementCostModel.leg().isShort() && placementCostModel.queueing(best()) > 0;
-        }
-
-        /** One that would lose by pulling may yet have a copy, which is worth finding out once the queues are long. */
-        private List<Candidate> hopefulBystanders() {
-            double toBeat = cost(best());
-            return market.recall(allowed(market.bystanders(read.key()))).stream()
-                    .filter(last -> Math.min(
-                                    cost(last),
-                                    placementCostModel.waitForCore(last)
-                                            + (double) placementCostModel.leg().cpuNanos()
-                                            + costOfLeavingItsBytes())
-                            < toBeat)
-                    .sorted(Comparator.comparingDouble(this::cost))
-                    .limit(BYSTANDERS_ASKED)
-                    .map(Offer::from)
-                    .toList();
-        }
-
-        private Offer best() {
+            offers.addAll(market.recall(candidates()));
             return Collections.min(offers, Comparator.comparingDouble(this::cost));
+        }
+
+        /** An object that no other node could keep has no deputies. */
+        private List<Candidate> candidates() {
+            LegForecast leg = placementCostModel.leg();
+            boolean hasDeputies = read.objectBytes() <= market.cacheBytes();
+            List<Candidate> servers = hasDeputies ? market.servers(read.key(), leg) : market.holders(read.key());
+            Stream<Candidate> others = leg.isShort()
+                    ? Stream.empty()
+                    : market.latelyHeard(read.key(), leg).stream()
+                            .filter(other ->
+                                    servers.stream().map(Candidate::node).noneMatch(other.node()::equals))
+                            .map(other ->
+                                    hasDeputies ? other : new Candidate(other.node(), false, other.isNearHolder()));
+            return Stream.concat(servers.stream(), others)
+                    .filter(each -> attemptTrace.mayGoTo(each.node()))
+                    .toList();
         }
 
         private double cost(Offer offer) {
@@ -206,12 +183,6 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
                     .mapToDouble(wait)
                     .min()
                     .orElse(0);
-        }
-
-        private List<Candidate> allowed(List<Candidate> candidates) {
-            return candidates.stream()
-                    .filter(each -> attemptTrace.mayGoTo(each.node()))
-                    .toList();
         }
     }
 }

@@ -22,6 +22,11 @@ public record FixedPlacement(PlacementPolicy policy, ClusterLoadView market) imp
             return PlacementDecision.HERE;
         }
         return switch (effect) {
+            case Effect.Open(String key)
+            when policy != PlacementPolicy.PULL -> {
+                attemptTrace.longReadingOf(key).ifPresent(_ -> market.ask(key, market.holders(key)));
+                yield PlacementDecision.HERE;
+            }
             case Effect.Read read -> forRead(read, rest, attemptTrace);
             // One that has read is already with its data, and its result is smaller than it is.
             case Effect.Mutation write
@@ -37,13 +42,14 @@ public record FixedPlacement(PlacementPolicy policy, ClusterLoadView market) imp
     }
 
     private PlacementDecision forRead(Effect.Read read, Continuation rest, AttemptTrace attemptTrace) {
-        var placementCostModel = new PlacementCostModel(attemptTrace.forecast().within(read), read.objectBytes(), 1);
+        var placementCostModel = new PlacementCostModel(
+                attemptTrace.forecast().within(read), read.objectBytes(), 1, market.usualCpuShare());
         Offer here = market.here(read);
         Offer best = here;
         if (moves(read, attemptTrace) && !(here.quote().getHasBytes() && placementCostModel.run(here) == 0)) {
             List<Candidate> holders = holders(read.key(), attemptTrace);
             List<Offer> offers = new ArrayList<>(here.quote().getHasBytes() ? List.of(here) : List.of());
-            offers.addAll(placementCostModel.offersOf(holders, read, market));
+            offers.addAll(market.recall(holders));
             long heapBytes = rest.estimatedBytes();
             best = offers.stream()
                     .min(Comparator.comparingDouble(offer -> placementCostModel.run(offer)

@@ -58,11 +58,21 @@ public final class FunctionProfiles {
     }
 
     public Optional<LegForecast> known(String code, ExecutionLeg leg) {
+        return habitOf(code, leg)
+                .map(habit -> new LegForecast(habit.bytes().of(leg), habit.cpu().of(leg)));
+    }
+
+    /** The mean of such legs, for one whose sizes are not known yet. */
+    Optional<LegForecast> usual(String code, ExecutionLeg leg) {
+        return habitOf(code, leg)
+                .map(habit -> new LegForecast(habit.bytes().mean(), habit.cpu().mean()));
+    }
+
+    private Optional<Habit> habitOf(String code, ExecutionLeg leg) {
         for (Situation situation : Situation.allOf(code, leg)) {
             Habit habit = habits.getIfPresent(situation);
             if (habit != null) {
-                return Optional.of(
-                        new LegForecast(habit.bytes().of(leg), habit.cpu().of(leg)));
+                return Optional.of(habit);
             }
         }
         return Optional.empty();
@@ -106,6 +116,11 @@ public final class FunctionProfiles {
                     .min(Comparator.comparingDouble(theory -> theory.error))
                     .orElseThrow()
                     .of(leg);
+        }
+
+        /** The last theory is that of a constant. */
+        synchronized long mean() {
+            return (long) theories.getLast().of(ExecutionLeg.START);
         }
 
         synchronized void learn(ExecutionLeg leg, long actual) {

@@ -1,36 +1,25 @@
 package dev.driftwood.invocation.placement;
 
-import dev.driftwood.continuation.Effect;
-import dev.driftwood.invocation.placement.ClusterLoadView.Candidate;
 import dev.driftwood.invocation.placement.ClusterLoadView.Offer;
 import dev.driftwood.invocation.wire.Quote;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * What a leg costs in each place, in nanoseconds: the time that it loses, and a toll for what it takes from others.
- * Computing costs the same everywhere, so it appears only where a pull can hide behind it.
+ * Computing appears only where a pull can hide behind it, and on a node that gets far less of its cores than others do.
  *
  * <p>A pull adds work at both its ends, and a node's queue is the price of work there. So the longer the queues, the more
  * a leg must compute for each byte to be worth pulling: a busy cluster sends its transcodes to nodes without data, and
  * keeps its thumbnails on the holders.
  *
  * @param sharers how many runs are expected to use the bytes if they are pulled, and so to share the cost
+ * @param usualCpuShare how much of a core a running function gets on other nodes
  */
-record PlacementCostModel(LegForecast leg, long objectBytes, double sharers) {
+record PlacementCostModel(LegForecast leg, long objectBytes, double sharers, double usualCpuShare) {
     private static final double MESSAGE_NANOS = Duration.ofNanos(300_000).toNanos();
-    /** A full link delivers. One that seems this slow is waiting for its holders, and refusing work would not help. So too a disk. */
-    private static final double STALLED_NANOS_PER_BYTE = 1000;
 
-    /**
-     * A copy's first chunks are its slowest, so its end is forecast far too late. A gateway refuses the object's work for
-     * as long as it was quoted, so it had better look again soon.
-     */
-    private static final double LONGEST_QUOTED_COPY_NANOS =
-            Duration.ofMillis(1300).toNanos();
-
-    /** A round of questions takes about this long, so shorter waits are not worth avoiding. */
-    private static final long ASKING_NANOS = Duration.ofMillis(3).toNanos();
+    /** Shares of a core differ this much between like nodes by chance, and chasing that would only move bytes. */
+    private static final double SLOWER_BY_CHANCE = 1.25;
 
     /** Each end copies and checks every byte that moves. */
     private static final double CPU_NANOS_PER_BYTE = 3;
@@ -47,13 +36,6 @@ record PlacementCostModel(LegForecast leg, long objectBytes, double sharers) {
      */
     private static final double LINK_TOLL = 0.5;
 
-    /** Fresh ones if that is worth a round trip, and otherwise what they last said. */
-    List<Offer> offersOf(List<Candidate> holders, Effect.Read read, ClusterLoadView clusterLoadView) {
-        return leg.isShort() || clusterLoadView.usualWaitNanos() < ASKING_NANOS
-                ? clusterLoadView.recall(holders)
-                : clusterLoadView.ask(holders, read, offer -> run(offer) == 0);
-    }
-
     double ship(long continuationBytes, double nanosPerByte) {
         return MESSAGE_NANOS + move(continuationBytes, nanosPerByte);
     }
@@ -64,15 +46,15 @@ record PlacementCostModel(LegForecast leg, long objectBytes, double sharers) {
     }
 
     double run(Offer offer, double holdersWaitNanos) {
-        return waitForCore(offer) + (offer.quote().getHasBytes() ? waitForDisk(offer) : pull(offer, holdersWaitNanos));
+        return waitForCore(offer)
+                + slowness(offer)
+                + (offer.quote().getHasBytes() ? waitForDisk(offer) : pull(offer, holdersWaitNanos));
     }
 
-    /** The part of the cost that is owed to other work, and that refusing work would reduce. */
-    long queueing(Offer offer) {
-        boolean isLinkBusy = !offer.quote().getHasBytes() && path(offer).getNanosPerByte() < STALLED_NANOS_PER_BYTE;
-        double longest = offer.quote().getBytesOnTheWay() > 0 ? LONGEST_QUOTED_COPY_NANOS : Double.MAX_VALUE;
-        return (long)
-                (waitForCore(offer) + diskOverload(offer) + (isLinkBusy ? Math.min(waitForLink(offer), longest) : 0));
+    /** How much longer the leg would compute there than elsewhere, as when a host takes the machine's cores. */
+    private double slowness(Offer offer) {
+        double share = offer.quote().getCpuShare();
+        return share == 0 ? 0 : (double) leg.cpuNanos() * Math.max(0, 1 / share - SLOWER_BY_CHANCE / usualCpuShare);
     }
 
     double waitForCore(Offer offer) {
@@ -90,17 +72,6 @@ record PlacementCostModel(LegForecast leg, long objectBytes, double sharers) {
         Quote.Path disk = offer.quote().getDisk();
         double reading = (double) leg.readBytes() * disk.getNanosPerByte();
         return 1000.0 * (double) disk.getBacklogMicros() + Math.max(0, reading - (double) leg.cpuNanos());
-    }
-
-    /**
-     * A disk refuses calls that it would make late, so they leave a backlog of at most {@link AttemptTrace#READ_WITHIN}. Any more
-     * comes from work that was accepted before it read, which only the gateway can shed.
-     */
-    private static double diskOverload(Offer offer) {
-        Quote.Path disk = offer.quote().getDisk();
-        return disk.getNanosPerByte() < STALLED_NANOS_PER_BYTE
-                ? Math.max(0, 1000.0 * (double) disk.getBacklogMicros() - (double) AttemptTrace.READ_WITHIN.toNanos())
-                : 0;
     }
 
     private double pull(Offer offer, double holdersWaitNanos) {

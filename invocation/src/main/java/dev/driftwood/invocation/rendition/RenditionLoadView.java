@@ -9,7 +9,6 @@ import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.net.identity.NodeId;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Lets a read of a rendition be placed like any other. A rendition is an object with one holder, its owner. The other holders of
@@ -55,23 +54,23 @@ public record RenditionLoadView(ClusterLoadView objects, NodeId self, Predicate<
     }
 
     @Override
-    public List<Candidate> bystanders(String name) {
+    public List<Candidate> latelyHeard(String name, LegForecast leg) {
         return RenditionKey.parse(name)
-                .map(key -> Stream.concat(
-                                objects.holders(key.source()).stream(), objects.bystanders(key.source()).stream())
-                        .filter(other -> !other.node().equals(key.owner()))
-                        .map(other -> new Candidate(other.node(), false, other.isNearHolder()))
+                .map(key -> objects.latelyHeard(key.source(), leg).stream()
+                        .map(other ->
+                                new Candidate(other.node(), other.node().equals(key.owner()), other.isNearHolder()))
                         .toList())
-                .orElseGet(() -> objects.bystanders(name));
+                .orElseGet(() -> objects.latelyHeard(name, leg));
     }
 
     @Override
-    public List<Offer> ask(List<Candidate> candidates, Effect.Read read, Predicate<Offer> isGoodEnough) {
-        return RenditionKey.parse(read.key())
-                .map(key -> objects.ask(candidates, ofSource(key, read), isGoodEnough).stream()
-                        .map(offer -> having(offer, offer.from().isHolder()))
-                        .toList())
-                .orElseGet(() -> objects.ask(candidates, read, isGoodEnough));
+    public void ask(String name, List<Candidate> candidates) {
+        objects.ask(name, candidates);
+    }
+
+    @Override
+    public void askABystander(String name) {
+        objects.askABystander(name);
     }
 
     @Override
@@ -80,8 +79,8 @@ public record RenditionLoadView(ClusterLoadView objects, NodeId self, Predicate<
     }
 
     @Override
-    public long usualWaitNanos() {
-        return objects.usualWaitNanos();
+    public double usualCpuShare() {
+        return objects.usualCpuShare();
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class PhaseTimes {
 
     private final MonotonicClock clock;
     private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
-    private Phase current;
+    private volatile Phase current;
     private long since;
 
     public PhaseTimes(MonotonicClock clock, Phase first) {
@@ -68,6 +68,11 @@ public final class PhaseTimes {
         nanos.merge(current, now - since, Long::sum);
         current = next;
         since = now;
+    }
+
+    /** Any thread may ask. */
+    public Phase current() {
+        return current;
     }
 
     /** @param kind {@code send}, {@code attempt} or {@code task} */

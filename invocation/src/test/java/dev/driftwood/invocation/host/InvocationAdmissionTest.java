@@ -119,21 +119,6 @@ class InvocationAdmissionTest {
     }
 
     @Test
-    void noHedgeStartsWhileCallsQueueForCoresNorJustAfterwards() {
-        ownQueue = Duration.ofMillis(200);
-        assertThat(admits("photos/any")).isTrue();
-        now += Duration.ofMillis(100).toNanos();
-        assertThat(admission.admitHedge(CODE)).isFalse();
-
-        ownQueue = Duration.ZERO;
-        assertThat(admits("photos/any")).isTrue();
-        assertThat(admission.admitHedge(CODE)).isFalse();
-
-        now += Duration.ofSeconds(10).toNanos();
-        assertThat(admission.admitHedge(CODE)).isTrue();
-    }
-
-    @Test
     void aNodeWithSecondsOfComputingAheadTakesNothing() {
         ownQueue = Duration.ofSeconds(6);
 

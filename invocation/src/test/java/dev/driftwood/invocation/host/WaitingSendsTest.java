@@ -57,9 +57,9 @@ class WaitingSendsTest {
         try (var lost = sends.expect(send(1));
                 var elsewhere = sends.expect(send(2));
                 var here = sends.expect(send(3))) {
-            lost.ifAttemptIsLost(() -> told.add(1L));
-            elsewhere.ifAttemptIsLost(() -> told.add(2L));
-            here.ifAttemptIsLost(() -> told.add(3L));
+            lost.ifAttemptIsLost(_ -> told.add(1L));
+            elsewhere.ifAttemptIsLost(_ -> told.add(2L));
+            here.ifAttemptIsLost(_ -> told.add(3L));
             sends.noteShipped(request(1).build(), silent);
             sends.noteShipped(request(2).build(), new NodeId("s2", 2));
 
@@ -71,6 +71,22 @@ class WaitingSendsTest {
             assertThat(lost.takeHedge(() -> true)).isTrue();
             assertThat(lost.takeHedge(() -> true)).isFalse();
         }
+    }
+
+    @Test
+    void aHedgeThatMeetsABusyDiskDoesNotGetItsCallRefusedUnlessTheOtherAttemptGivesWayToo() {
+        FirstStep givesWay =
+                FirstStep.newBuilder().setBlocked(CommitCoordinator.HELD_BACK).build();
+        PendingSubmission saved = send(1);
+        saved.noteRival();
+        assertThat(saved.claim(givesWay).hasNumber()).isFalse();
+        assertThat(saved.claim(FirstStep.getDefaultInstance()).hasNumber()).isTrue();
+
+        PendingSubmission refused = send(2);
+        refused.noteRival();
+        var _ = refused.claim(givesWay);
+        var _ = refused.claim(givesWay);
+        assertThat(refused.obstacle()).contains(CommitCoordinator.HELD_BACK);
     }
 
     @Test

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A node far from the data, with two holders and one of their rack-mates to choose from. */
@@ -24,6 +23,7 @@ class CostBasedPlacementTest {
     private static final Effect.Read PHOTO = new Effect.Read("photos/cat", 1, 0, 64 * KIB, 6 * MIB);
 
     private final Map<NodeId, Integer> waitMillis = new HashMap<>();
+    private final Map<NodeId, Float> cpuShares = new HashMap<>();
     private final FunctionProfiles functionProfiles = new FunctionProfiles();
     private double opensPerSecond;
     private final Placement placement = new CostBasedPlacement(new FakeMarket());
@@ -49,7 +49,6 @@ class CostBasedPlacementTest {
     void aHeapLargerThanTheDataStaysHoweverBusyThisNodeIs() {
         waitMillis.put(SELF, 4000);
         assertThat(choose(200 * MIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
-        assertThat(inquiries).isZero();
     }
 
     @Test
@@ -90,23 +89,71 @@ class CostBasedPlacementTest {
         learn(Duration.ofMillis(30));
         waitMillis.putAll(Map.of(SELF, 120, HOLDER, 90, OTHER_HOLDER, 100, RACK_MATE, 100));
         assertThat(choose(64 * KIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
-        assertThat(inquiries).isZero();
 
         waitMillis.put(HOLDER, 30);
         assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
     }
 
     @Test
-    void nobodyIsAskedWhileTheClusterIsQuiet() {
-        assertThat(choose(64 * KIB, PHOTO)).isNotEqualTo(PlacementDecision.HERE);
+    void theHoldersAreAskedWhenAnObjectIsOpenedAndNobodyWhenItIsRead() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 100, RACK_MATE, 100));
+        learn(Duration.ofMillis(30));
+        assertThat(choose(64 * KIB, new Effect.Open(PHOTO.key()))).isEqualTo(PlacementDecision.HERE);
+        assertThat(inquiries).isEqualTo(2);
+
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
+        assertThat(inquiries).isEqualTo(2);
+    }
+
+    @Test
+    void nobodyIsAskedForAFunctionThatComputesLittleOrIsNotKnownToRead() {
+        var _ = choose(64 * KIB, new Effect.Open(PHOTO.key()));
+        learn(Duration.ofMillis(1));
+        var _ = choose(64 * KIB, new Effect.Open(PHOTO.key()));
+
         assertThat(inquiries).isZero();
     }
 
     @Test
-    void aBystanderThatCannotWinIsNotAsked() {
-        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 100, RACK_MATE, 100));
+    void aHeavyCallWaitsForAQuickHolderAndALightOneTakesAnIdleHolderThatIsSlow() {
+        waitMillis.putAll(Map.of(SELF, 500, OTHER_HOLDER, 60, RACK_MATE, 500));
+        cpuShares.put(HOLDER, 0.4f);
+        learn(Duration.ofMillis(200));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(OTHER_HOLDER));
+
+        learn(Duration.ofMillis(30));
         assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
-        assertThat(inquiries).isEqualTo(2);
+    }
+
+    @Test
+    void aHeavyCallLeavesItsBytesOnAnIdleNodeThatIsSlowAndIsPulledIfAllHoldersAre() {
+        isHolder = true;
+        learn(Duration.ofMillis(200));
+        cpuShares.putAll(Map.of(SELF, 0.4f, HOLDER, 0.4f));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(OTHER_HOLDER));
+
+        cpuShares.put(OTHER_HOLDER, 0.4f);
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(RACK_MATE));
+    }
+
+    @Test
+    void aNodeThatIsOnlyALittleSlowerKeepsItsCalls() {
+        isHolder = true;
+        learn(Duration.ofMillis(900));
+        cpuShares.put(SELF, 0.85f);
+
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
+    }
+
+    @Test
+    void aHedgeDoesNotFollowItsRival() {
+        waitMillis.put(OTHER_HOLDER, 20);
+        var heap = new Heap(64 * KIB, Duration.ZERO);
+        AttemptTrace hedge = journeyAt(heap, new Effect.Open(PHOTO.key()));
+        hedge.avoid(HOLDER);
+        hedge.reached(heap.at(PHOTO));
+
+        assertThat(placement.choose(PHOTO, heap, hedge)).isEqualTo(new PlacementDecision.At(OTHER_HOLDER));
     }
 
     @Test
@@ -155,9 +202,9 @@ class CostBasedPlacementTest {
         }
     }
 
-    private PlacementDecision choose(long continuationBytes, Effect.Read read) {
+    private PlacementDecision choose(long continuationBytes, Effect effect) {
         var heap = new Heap(continuationBytes, Duration.ZERO);
-        return placement.choose(read, heap, journeyAt(heap, read));
+        return placement.choose(effect, heap, journeyAt(heap, effect));
     }
 
     private AttemptTrace journeyAt(Heap heap, Effect effect) {
@@ -193,15 +240,17 @@ class CostBasedPlacementTest {
         }
 
         @Override
-        public List<Candidate> bystanders(String key) {
+        public List<Candidate> latelyHeard(String key, LegForecast leg) {
             return List.of(new Candidate(RACK_MATE, false, true));
         }
 
         @Override
-        public List<Offer> ask(List<Candidate> candidates, Effect.Read read, Predicate<Offer> isGoodEnough) {
+        public void ask(String key, List<Candidate> candidates) {
             inquiries += candidates.size();
-            return recall(candidates);
         }
+
+        @Override
+        public void askABystander(String key) {}
 
         @Override
         public List<Offer> recall(List<Candidate> candidates) {
@@ -209,12 +258,8 @@ class CostBasedPlacementTest {
         }
 
         @Override
-        public long usualWaitNanos() {
-            return (long) (1e6
-                    * waitMillis.values().stream()
-                            .mapToInt(wait -> wait)
-                            .average()
-                            .orElse(0));
+        public double usualCpuShare() {
+            return 1;
         }
 
         @Override
@@ -232,6 +277,7 @@ class CostBasedPlacementTest {
                     from,
                     Quote.newBuilder()
                             .setHasBytes(from.isHolder())
+                            .setCpuShare(cpuShares.getOrDefault(from.node(), 1f))
                             .setLongWaitMicros(1000L * waitMillis.getOrDefault(from.node(), 0))
                             .setDisk(Quote.Path.newBuilder()
                                     .setBacklogMicros(from.isHolder() ? 1000L * diskBacklogMillis : 0))

@@ -296,13 +296,8 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     }
 
     @Override
-    public void startHedge(Request request, Duration age, PackedEarlyStart terms) {
+    public void startHedge(Request request, Duration age, PackedEarlyStart terms, NodeId avoided) {
         startEarly(request, age, terms);
-    }
-
-    @Override
-    public boolean admitHedge(String code) {
-        return true;
     }
 
     @Override
@@ -323,11 +318,6 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
     @Override
     public boolean hasRivals(String code) {
         return contested.hasRivals(code);
-    }
-
-    @Override
-    public Duration lag() {
-        return Duration.ZERO;
     }
 
     @Override
