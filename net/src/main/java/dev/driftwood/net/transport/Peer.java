@@ -7,6 +7,7 @@ import dev.driftwood.net.identity.NodeId;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,15 @@ final class Peer {
         }
     }
 
-    private record Dial(CompletableFuture<ClientConnection> result, Deadline notAgainBefore) {
+    /** @param untilLate the same result, unless the peer turns late first */
+    private record Dial(
+            CompletableFuture<ClientConnection> result,
+            CompletableFuture<ClientConnection> untilLate,
+            Deadline notAgainBefore) {
+        CompletableFuture<ClientConnection> resultFor(Rpc<?, ?> rpc) {
+            return rpc.endsWhenLate() && !result.isDone() ? untilLate : result;
+        }
+
         Optional<ClientConnection> open() {
             return result.isDone() && !result.isCompletedExceptionally()
                     ? Optional.of(result.resultNow()).filter(ClientConnection::isOpen)
@@ -54,9 +63,9 @@ final class Peer {
         this.sockets = sockets;
     }
 
-    ClientConnection connection(TrafficClass lane, Deadline deadline) throws CallFailed.NotSent {
+    ClientConnection connection(TrafficClass lane, Rpc<?, ?> rpc, Deadline deadline) throws CallFailed.NotSent {
         try {
-            return dial(lane).result().get(deadline.remainingNanos(), NANOSECONDS);
+            return dial(lane).resultFor(rpc).get(deadline.remainingNanos(), NANOSECONDS);
         } catch (ExecutionException e) {
             throw unreachable(
                     e.getCause() == null ? e.getMessage() : e.getCause().getMessage());
@@ -118,9 +127,14 @@ final class Peer {
     }
 
     void noteLate() {
-        for (TrafficClass lane : TrafficClass.values()) {
-            openConnection(lane).ifPresent(ClientConnection::noteLate);
+        for (Dial dial : currentDials()) {
+            dial.untilLate().completeExceptionally(new TimeoutException("it has fallen silent"));
+            dial.open().ifPresent(ClientConnection::noteLate);
         }
+    }
+
+    private synchronized List<Dial> currentDials() {
+        return List.copyOf(dials.values());
     }
 
     Optional<NodeId> lastAnswerer() {
@@ -149,7 +163,8 @@ final class Peer {
             if (route.node() != null) {
                 sockets.table().dialling(route.node());
             }
-            dial = new Dial(sockets.dial(route, lane, this), Deadline.after(Transport.REDIAL_PAUSE));
+            CompletableFuture<ClientConnection> result = sockets.dial(route, lane, this);
+            dial = new Dial(result, result.copy(), Deadline.after(Transport.REDIAL_PAUSE));
             dials.put(lane, dial);
         }
         return dial;

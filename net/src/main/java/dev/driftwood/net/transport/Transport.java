@@ -154,7 +154,7 @@ public final class Transport implements AutoCloseable {
         } else {
             Route route = requireRouteTo(node);
             TrafficClass lane = carrierOf(rpc, route);
-            peerAt(route).connection(lane, deadline).tell(rpc, request, deadline);
+            peerAt(route).connection(lane, rpc, deadline).tell(rpc, request, deadline);
         }
     }
 
@@ -367,7 +367,7 @@ public final class Transport implements AutoCloseable {
             throw new CallFailed.NotSent(closed ? "this node is closing" : "no time is left for " + rpc.name());
         }
         TrafficClass lane = carrierOf(rpc, route);
-        return peerAt(route).connection(lane, patience).call(rpc, request, patience, deadline);
+        return peerAt(route).connection(lane, rpc, patience).call(rpc, request, patience, deadline);
     }
 
     private <Q extends MessageLite, R extends MessageLite> Optional<CompletableFuture<R>> tryCallAlong(

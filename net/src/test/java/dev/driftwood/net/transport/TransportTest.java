@@ -402,6 +402,20 @@ class TransportTest {
         }
     }
 
+    @Test
+    void soDoesOneWhoseLaneHasYetToBeDialled() throws Exception {
+        try (var link = new Relay(server.address())) {
+            directory.put(server.self(), link.address());
+            client.call(server.self(), ECHO, HELLO, soon());
+            link.stall();
+
+            assertThatThrownBy(() -> client.call(
+                            server.self(), BULK_ECHO.endingWhenLate(), HELLO, Deadline.after(Duration.ofDays(1))))
+                    .isInstanceOf(CallFailed.NotSent.class)
+                    .hasMessageContaining("fallen silent");
+        }
+    }
+
     private double dialledByServer() {
         return serverMeters.get("driftwood.transport.connections").gauge().value();
     }
