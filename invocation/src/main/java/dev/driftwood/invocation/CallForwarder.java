@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 /**
  * Passes each call that this node would refuse to a peer that is refusing no such calls. So a node that is cold, slow or sent more than
  * its share runs as many calls as it ends in time, and no client pays for that. In a flood every node is refusing, and next to nothing
- * is passed on. Thread-safe.
+ * is passed on. A node that is far slower than its peers asks them first, and runs only what they have no room for. Thread-safe.
  *
  * <p>Why this is safe: a refused send never runs, so the peer's is the only one, as if the client had gone there itself. A peer never
  * passes a call further. If it falls silent, the next peer is sent the call as a resend, which its home recognises by the id. From then
@@ -39,6 +40,9 @@ public final class CallForwarder {
     interface Local {
         InvocationReply invoke(InvocationRequest request, Duration wait);
 
+        /** Whether this node has just stood still for so long that a send may be a stale copy, which only it can tell. */
+        boolean hasStoodStill();
+
         /** See {@link Invocations#screenFor}. */
         Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground);
     }
@@ -46,6 +50,9 @@ public final class CallForwarder {
     interface Peers {
         /** The neighbours that answer, and report no trouble. It never blocks. */
         List<NodeId> well();
+
+        /** Whether this node is so much slower than they are that each step of a call would wait here. It never blocks. */
+        boolean areQuicker();
 
         /** Has the peer {@linkplain CallForwarder#take take} the call. */
         InvocationReply send(NodeId peer, InvocationRequest request, Duration wait) throws CallFailed;
@@ -84,50 +91,110 @@ public final class CallForwarder {
 
     /** Like {@link Invocations#invoke}, for a call that computes no rendition. */
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
-        long arrivedAt = clock.nanos();
-        InvocationReply own = local.invoke(request, wait);
-        return isOverloaded(own) ? passOn(request, wait, arrivedAt, own) : own;
+        var search = new Search(request, wait);
+        if (peers.areQuicker() && !local.hasStoodStill()) {
+            return search.askPeers().or(search::askHere).orElseGet(search::giveUp);
+        }
+        return search.askHere()
+                .or(() -> search.askPeers().map(reply -> noteHelp(request, reply)))
+                .orElseGet(search::giveUp);
     }
 
-    private InvocationReply passOn(InvocationRequest request, Duration wait, long arrivedAt, InvocationReply refusal) {
-        Flow flow = flowOf(request);
-        full.noteRefusedHere(flow);
-        var candidates = new ArrayList<>(peers.well());
-        Optional<InvocationReply> doubt = Optional.empty();
-        for (int asked = 0; asked < MOST_PEERS_ASKED; asked++) {
-            Duration spent = Duration.ofNanos(clock.nanos() - arrivedAt);
-            NodeId peer = spent.compareTo(LATEST_SEND) < 0
-                    ? full.choose(candidates, flow).orElse(null)
-                    : null;
-            if (peer == null) {
-                break;
+    private InvocationReply noteHelp(InvocationRequest request, InvocationReply reply) {
+        if (reply instanceof InvocationReply.Accepted && !request.handling().isBackground()) {
+            takenAt = clock.nanos();
+        }
+        return reply;
+    }
+
+    /** One call's search for a node with room. Each step returns the client's reply, or nothing if the search should go on. */
+    private final class Search {
+        private final long arrivedAt = clock.nanos();
+        private final InvocationRequest request;
+        private final Duration wait;
+        private boolean hasAskedPeers;
+        private InvocationReply refusal = FULL;
+        private Optional<InvocationReply> doubt = Optional.empty();
+
+        Search(InvocationRequest request, Duration wait) {
+            this.request = request;
+            this.wait = wait;
+        }
+
+        Optional<InvocationReply> askHere() {
+            if (hasAskedPeers && isTooOld()) {
+                return Optional.empty();
             }
-            candidates.remove(peer);
-            Duration left = wait.compareTo(spent) > 0 ? wait.minus(spent) : Duration.ZERO;
-            try {
-                InvocationReply reply = peers.send(peer, doubt.isEmpty() ? request : request.asResend(), left);
+            InvocationReply reply = local.invoke(send(), hasAskedPeers ? waitLeft() : wait);
+            if (!isOverloaded(reply)) {
+                return Optional.of(forTheClient(reply));
+            }
+            refusal = reply;
+            full.noteRefusedHere(flowOf(request));
+            return Optional.empty();
+        }
+
+        Optional<InvocationReply> askPeers() {
+            hasAskedPeers = true;
+            Flow flow = flowOf(request);
+            var candidates = new ArrayList<>(peers.well());
+            for (int asked = 0; asked < MOST_PEERS_ASKED && !isTooOld(); asked++) {
+                NodeId peer = full.choose(candidates, flow).orElse(null);
+                if (peer == null) {
+                    break;
+                }
+                candidates.remove(peer);
+                InvocationReply reply = ask(peer);
                 if (reply instanceof InvocationReply.Accepted) {
                     full.noteTakenBy(peer, flow);
-                    if (!flow.isBackground()) {
-                        takenAt = clock.nanos();
-                    }
-                    return reply;
-                } else if (!isOverloaded(reply)) {
-                    return doubt.orElse(reply);
                 }
+                if (!isOverloaded(reply)) {
+                    return Optional.of(forTheClient(reply));
+                }
+                full.noteRefusedBy(peer, flow);
+            }
+            return Optional.empty();
+        }
+
+        InvocationReply giveUp() {
+            return forTheClient(refusal);
+        }
+
+        private InvocationReply ask(NodeId peer) {
+            try {
+                return peers.send(peer, send(), waitLeft());
             } catch (CallFailed e) {
                 if (e.mayHaveRun()) {
                     doubt = Optional.of(new InvocationReply.Unknown(String.valueOf(e.getMessage())));
                 }
+                return FULL;
             }
-            full.noteRefusedBy(peer, flow);
         }
-        return doubt.orElse(refusal);
+
+        private InvocationReply forTheClient(InvocationReply reply) {
+            return reply instanceof InvocationReply.Accepted ? reply : doubt.orElse(reply);
+        }
+
+        private InvocationRequest send() {
+            return doubt.isEmpty() ? request : request.asResend();
+        }
+
+        private boolean isTooOld() {
+            return clock.nanos() - arrivedAt >= LATEST_SEND.toNanos();
+        }
+
+        private Duration waitLeft() {
+            return Duration.ofNanos(Math.max(0, wait.toNanos() - (clock.nanos() - arrivedAt)));
+        }
     }
 
-    /** Runs a call that a peer has passed on, unless it would take the place of one from this node's own clients. */
-    InvocationReply take(InvocationRequest request, Duration wait) {
-        return full.isRefusingHere(flowOf(request)) ? FULL : local.invoke(request, wait);
+    /**
+     * Runs a call that a peer has passed on, unless it would take the place of one from this node's own clients.
+     *
+     * @param isFresh asks that peer, which a refusal is spared
+     */
+    InvocationReply take(InvocationRequest request, Duration wait, BooleanSupplier isFresh) {
+        return full.isRefusingHere(flowOf(request)) || !isFresh.getAsBoolean() ? FULL : local.invoke(request, wait);
     }
 
     /** Like {@link Invocations#screenFor}, but it passes the calls that a peer may take. */

@@ -46,10 +46,10 @@ record ForwardingService(
     void deliverTo(CallForwarder forwarder) {
         transport.serve(
                 FORWARD,
-                (call, sender) -> pack(
-                        awaited.isFresh(sender.node(), call.getId())
-                                ? forwarder.take(unpack(call), Duration.ofMillis(call.getWaitMillis()))
-                                : new InvocationReply.Refused(Reason.OVERLOADED, Invocations.FULL)));
+                (call, sender) -> pack(forwarder.take(
+                        unpack(call),
+                        Duration.ofMillis(call.getWaitMillis()),
+                        () -> awaited.isFresh(sender.node(), call.getId()))));
     }
 
     @Override
@@ -59,6 +59,12 @@ record ForwardingService(
                 .map(Member::id)
                 .filter(peer -> !transport.watch(peer).isLate() && !transport.isSwamped(peer))
                 .toList();
+    }
+
+    @Override
+    public boolean areQuicker() {
+        // A node with a slow disk computes as well as any, and one that is returning needs calls to warm up.
+        return transport.wasSlow() && !transport.hasSlowDisk(transport.self()) && !transport.isReturning();
     }
 
     @Override

@@ -104,6 +104,11 @@ public final class Invocations implements CallForwarder.Local {
         };
     }
 
+    @Override
+    public boolean hasStoodStill() {
+        return homes.hasStoodStillForLong();
+    }
+
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */
     public boolean admitBackground(String function) {
         return admission.admitBackground(function);

@@ -29,6 +29,7 @@ class CallForwarderTest {
     private final List<Node> others = nodes.subList(1, nodes.size());
     private final List<InvocationRequest> passedOn = new ArrayList<>();
     private int repliesToLose;
+    private Duration silence = Duration.ZERO;
 
     @Test
     void onePeerThatRefusesCostsAColdGatewayNoCall() {
@@ -75,9 +76,11 @@ class CallForwarderTest {
         Node peer = others.getFirst();
         peer.refuses = _ -> false;
 
-        assertThat(peer.forwarder.take(callOn(ORDINARY), Duration.ZERO)).isInstanceOf(Refused.class);
+        assertThat(peer.forwarder.take(callOn(ORDINARY), Duration.ZERO, () -> true))
+                .isInstanceOf(Refused.class);
         clock.sleep(FullGateways.OWN_REFUSAL_LIFE);
-        assertThat(peer.forwarder.take(callOn(ORDINARY), Duration.ZERO)).isInstanceOf(Accepted.class);
+        assertThat(peer.forwarder.take(callOn(ORDINARY), Duration.ZERO, () -> true))
+                .isInstanceOf(Accepted.class);
     }
 
     @Test
@@ -144,6 +147,57 @@ class CallForwarderTest {
         }
     }
 
+    @Test
+    void aSlowGatewayRunsOnlyTheCallsThatItsPeersHaveNoRoomFor() {
+        cold.isSlow = true;
+        clock.sleep(Duration.ofMinutes(1));
+        IntStream.range(0, 100).forEach(_ -> assertThat(cold.serve(ORDINARY)).isInstanceOf(Accepted.class));
+        assertThat(cold.accepted).isZero();
+
+        others.forEach(node -> node.refuses = _ -> true);
+        IntStream.range(0, 100).forEach(_ -> assertThat(cold.serve(ORDINARY)).isInstanceOf(Accepted.class));
+        assertThat(cold.accepted).isEqualTo(100);
+    }
+
+    @Test
+    void andThoseThatSilentPeersMayHaveAcceptedAsResends() {
+        cold.isSlow = true;
+        repliesToLose = 2;
+        assertThat(cold.serve(ORDINARY)).isInstanceOf(Accepted.class);
+        assertThat(cold.resends).isOne();
+
+        clock.sleep(Duration.ofMinutes(1));
+        cold.refuses = _ -> true;
+        repliesToLose = 2;
+        assertThat(cold.serve(ORDINARY)).isInstanceOf(Unknown.class);
+    }
+
+    @Test
+    void butNoneThatHasGrownOldAtAPeer() {
+        cold.isSlow = true;
+        repliesToLose = 1;
+        silence = Duration.ofSeconds(40);
+
+        assertThat(cold.serve(ORDINARY)).isInstanceOf(Unknown.class);
+        assertThat(nodes).allMatch(node -> node.accepted == 0);
+    }
+
+    @Test
+    void aSlowGatewayThatHasStoodStillJudgesItsSendsItself() {
+        cold.isSlow = true;
+        cold.hasStoodStill = true;
+        cold.serve(ORDINARY);
+
+        assertThat(passedOn).isEmpty();
+    }
+
+    @Test
+    void aStaleCallIsNotTaken() {
+        assertThat(cold.forwarder.take(callOn(ORDINARY), Duration.ZERO, () -> false))
+                .isInstanceOf(Refused.class);
+        assertThat(cold.accepted).isZero();
+    }
+
     private static InvocationRequest callOn(String object) {
         return callOn(object, new InvocationRequest.Handling(false, false, "", true));
     }
@@ -159,7 +213,10 @@ class CallForwarderTest {
         Predicate<String> refuses = _ -> false;
         final Predicate<String> screen = forwarder.screenFor("thumbnail", Grants.ALL, false);
         Reason reason = Reason.OVERLOADED;
+        boolean isSlow;
+        boolean hasStoodStill;
         int accepted;
+        int resends;
         int screenedOut;
 
         Node(int number) {
@@ -180,12 +237,23 @@ class CallForwarderTest {
                 return new Refused(reason, "refused");
             }
             accepted++;
+            resends += request.mayBeAResend() ? 1 : 0;
             return new Accepted(Entry.getDefaultInstance());
         }
 
         @Override
         public Predicate<String> screenFor(String function, Grants callersGrants, boolean isBackground) {
             return object -> refuses.test(object);
+        }
+
+        @Override
+        public boolean hasStoodStill() {
+            return hasStoodStill;
+        }
+
+        @Override
+        public boolean areQuicker() {
+            return isSlow;
         }
 
         @Override
@@ -201,9 +269,10 @@ class CallForwarderTest {
             passedOn.add(request);
             if (repliesToLose > 0) {
                 repliesToLose--;
+                clock.sleep(silence);
                 throw new CallFailed.NoReply("it has fallen silent");
             }
-            return nodes.get((int) peer.disk()).forwarder.take(request, wait);
+            return nodes.get((int) peer.disk()).forwarder.take(request, wait, () -> true);
         }
     }
 }

@@ -79,13 +79,23 @@ final class ForwardingModel implements QueueingModel.Entrance {
         }
 
         @Override
+        public boolean hasStoodStill() {
+            return false;
+        }
+
+        @Override
+        public boolean areQuicker() {
+            return false;
+        }
+
+        @Override
         public List<NodeId> well() {
             return neighbours;
         }
 
         @Override
         public InvocationReply send(NodeId peer, InvocationRequest request, Duration wait) {
-            return gateways.get((int) peer.disk()).forwarder.take(request, wait);
+            return gateways.get((int) peer.disk()).forwarder.take(request, wait, () -> true);
         }
     }
 }

@@ -111,11 +111,15 @@ public final class HomeClient {
 
     /** A send that has waited in this node's socket may have been sent again elsewhere, and have run there and been forgotten since. */
     public void requireNoLongStandstill() throws HomeUnreachable {
-        if (standstills.longestWait().compareTo(retention.length()) >= 0) {
+        if (hasStoodStillForLong()) {
             throw new HomeUnreachable(
                     false,
                     new NotApplied("this node has just stood still for longer than records are kept; try again"));
         }
+    }
+
+    public boolean hasStoodStillForLong() {
+        return standstills.longestWait().compareTo(retention.length()) >= 0;
     }
 
     SlowHomes slowHomes() {
