@@ -256,6 +256,7 @@ public final class InvocationService implements AutoCloseable {
                 new WorkflowFeature(
                         new OutsideFeature(
                                 outside,
+                                admission::noteBeginsToWait,
                                 new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store)),
                         cluster.store(),
                         InstantSource.system()));

@@ -61,6 +61,25 @@ class RefusalPropertiesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void norDoTheyAfterABurstOnHostsWhoseOtherProgramsMakeEveryThreadWait(long seed) {
+        var world = new World(seed);
+        world.cluster.delayThreads(world.nodes, Duration.ofMillis(world.random.nextInt(5, 50)), 0);
+        AdmissionFlow flow = world.anyFlow();
+        boolean asksAService = world.random.nextBoolean();
+        double share = asksAService ? 1 : world.between(0.1, 0.4);
+        double seconds = world.between(0.5, 3);
+        double end = ONSET + world.between(1, 5);
+        DoubleUnaryOperator load = at -> at >= ONSET && at < end ? 3 : world.load;
+        Source waiting = world.calls(flow, new Wait(_ -> seconds, asksAService), at -> share * load.applyAsDouble(at));
+        Source others = world.calls(flow, Wait.NONE, at -> (1 - share) * load.applyAsDouble(at));
+        world.run(end + TIME_TO_RECOVER + TIME_WATCHED, waiting, others);
+
+        world.assertOnTime(
+                asksAService ? waiting : others, end + TIME_TO_RECOVER, end + TIME_TO_RECOVER + TIME_WATCHED);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
     void aGatewayThatIsColdSlowOrSentTooMuchPassesCallsOn(long seed) {
         var world = new World(seed);
         world.cluster.beginSlowStart(1, ONSET);

@@ -3,6 +3,7 @@ package dev.driftwood.base.load;
 import static dev.driftwood.base.load.Congestion.HORIZON_OF_A_BURST;
 import static dev.driftwood.base.load.Congestion.HORIZON_OF_A_FLOOD;
 import static dev.driftwood.base.load.Congestion.secondsOf;
+import static dev.driftwood.base.load.FlowAccount.WORK_OF_A_SMALL_CALL;
 
 import dev.driftwood.base.DecayingCount;
 import dev.driftwood.base.load.AdmissionFlow.Kind;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
  * node could serve all smaller flows in full, they are <em>bystanders</em>, and keep a burst's horizon.
  *
  * <p><b>Only a queue is overload.</b> A request keeps its place for a moment, and for as much longer as {@link Congestion} shows that
- * calls queue. After that it is waiting for a shard or a service, and stands in no other flow's way. A node is trusted to use its cores
+ * calls queue. After that it is waiting for a shard or a service, and stands in no other flow's way. A node is trusted to use what it gets of its cores
  * unless its calls queue, and a few calls of a light load are admitted even then, since a busy host makes calls queue at any load.
  */
 public final class AdmissionController {
@@ -62,12 +63,6 @@ public final class AdmissionController {
 
     private static final int FEW_REQUESTS_WHEN_STARVED = 8;
     private static final Duration LAG_WHEN_STARVED = Duration.ofMillis(100);
-
-    /** In seconds. What a call weighs once it no longer needs a core. */
-    private static final double WORK_OF_A_WAITING_CALL = 0.02;
-
-    /** Every gateway gains alike and loses in proportion, which evens out their shares. */
-    private static final double TRUST_REGAINED_IN_A_FLOOD = 0.2;
 
     private static final double OVERDUE_SHARE_WHEN_BEHIND = 0.1;
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(50);
@@ -122,7 +117,7 @@ public final class AdmissionController {
         }
         if (fits) {
             add(account, cpu, request, FORGOTTEN_AFTER, now);
-            justAdmitted.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
+            justAdmitted.add(Math.min(secondsOf(cpu), WORK_OF_A_SMALL_CALL), now);
         }
         return fits;
     }
@@ -143,7 +138,8 @@ public final class AdmissionController {
 
     private synchronized boolean isInSuddenCrowd(Object request) {
         long now = review();
-        return justAdmitted.at(now) > HORIZON_OF_A_FLOOD * Math.max(cores, pace.at(now)) && !fitsAFlood(request, now);
+        return justAdmitted.at(now) > HORIZON_OF_A_FLOOD * Math.max(pace.usableCores(), pace.at(now))
+                && !fitsAFlood(request, now);
     }
 
     private synchronized boolean passesSecondLook(Object request) {
@@ -171,7 +167,7 @@ public final class AdmissionController {
         FlowAccount account = unfinished.accountOf(flow, now);
         boolean fits = fits(account, secondsOf(cpu), onTheirWay.at(now), 0, now);
         if (fits) {
-            onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_WAITING_CALL), now);
+            onTheirWay.add(Math.min(secondsOf(cpu), WORK_OF_A_SMALL_CALL), now);
         } else {
             noteSent(account, secondsOf(cpu), now);
             if (flow.isOfCallers()) {
@@ -211,7 +207,7 @@ public final class AdmissionController {
                 ended.account.noteEnded(ended.waitBy(now) > Congestion.SLOW_AFTER, ended.work, now);
             }
             if (ended.account.flow.isOfCallers()) {
-                congestion.noteEnded(ended.waitBy(now), now);
+                noteHasPassedThreads(ended, now);
             }
         });
     }
@@ -221,9 +217,27 @@ public final class AdmissionController {
         unfinished.find(request).ifPresent(call -> call.waitsElsewhere = true);
     }
 
+    /** Notes that such a request has reached its service, so that from now on no wait for threads explains its length. */
+    public synchronized void noteBeginsToWait(Object request) {
+        long now = review();
+        unfinished.find(request).ifPresent(call -> noteHasPassedThreads(call, now));
+    }
+
+    private void noteHasPassedThreads(UnfinishedWork.Request call, long now) {
+        if (!call.hasPassedThreads) {
+            call.hasPassedThreads = true;
+            congestion.noteWaited(call.waitBy(now), call.work, now);
+        }
+    }
+
     /** Notes how long a function would now wait for one of this node's cores. */
     public synchronized void noteWaitForCore(Duration wait) {
         congestion.noteWaitForCore(wait, nanoTime.getAsLong());
+    }
+
+    /** Notes how much of its cores' time this node's functions get. Its host, its compilers and the platform take the rest. */
+    public synchronized void noteShareOfCores(double share) {
+        pace.noteShareOfCores(share);
     }
 
     /** Notes that so many nodes like this one send a hot object's calls to its holders, since no other node can copy it. */
@@ -258,7 +272,7 @@ public final class AdmissionController {
     private void noteSent(FlowAccount account, double work, long now) {
         account.noteSent(work, now);
         if (account.flow.kind() != Kind.BACKGROUND) {
-            offered.add(account.flow.isOfCallers() ? Math.max(work, WORK_OF_A_WAITING_CALL) : work, now);
+            offered.add(account.flow.isOfCallers() ? Math.max(work, WORK_OF_A_SMALL_CALL) : work, now);
         }
     }
 
@@ -275,13 +289,14 @@ public final class AdmissionController {
         if (kind != Kind.BACKGROUND && kind != Kind.RETRY && hasFewRequests() && isLoadLight(now)) {
             return true;
         }
+        double usable = pace.usableCores();
         double demand = own.demand;
         boolean sendsMost = own.flow.isOfCallers() && FAR_MORE * demand >= greatestDemand;
         boolean isBystander = own.flow.isOfCallers() && !sendsMost && doSmallerFlowsFit(work, now);
         double ofNode = congestion.floodOf(work, now);
         // A surge on one object is known for a flood before any of it has been refused.
         double surge = kind == Kind.HOT_OBJECT && congestion.isOverloaded(pace.at(now), now)
-                ? (own.coresAsked(now) - DEVIATIONS * Math.sqrt(cores * work)) / cores
+                ? (own.coresAsked(now) - DEVIATIONS * Math.sqrt(usable * work)) / usable
                 : 0;
         double flood = Math.clamp(Math.max(surge, isBystander ? 0 : Math.max(leastFlood, ofNode)), 0, 1);
         double horizon = switch (kind) {
@@ -291,7 +306,7 @@ public final class AdmissionController {
         };
         double bound = horizon * pace.at(now);
         double most = MOST_OF_THE_HORIZON * horizon;
-        double ownWork = own.workInPlaces(most) + own.workInAQueueOfItsOwn(WORK_OF_A_WAITING_CALL, now);
+        double ownWork = own.workInPlaces(most) + own.workInAQueueOfItsOwn(WORK_OF_A_SMALL_CALL, now);
         if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
             return ownWork < Math.max(bound, horizon * cores);
         }
@@ -331,7 +346,7 @@ public final class AdmissionController {
     }
 
     private boolean doSmallerFlowsFit(double work, long now) {
-        double room = Math.max(pace.at(now), LEAST_CORES_FOR_BYSTANDERS * cores);
+        double room = Math.max(pace.at(now), LEAST_CORES_FOR_BYSTANDERS * pace.usableCores());
         return coresOfSmallerFlows < withRoomForChance(room, work, 0);
     }
 
@@ -350,27 +365,30 @@ public final class AdmissionController {
             return now;
         }
         lag = schedulingDelay.get();
-        congestion.review(lag, REVIEW_INTERVAL, now);
+        congestion.review(lag, FAR_MORE * Math.max(pace.usableCores(), pace.at(now)), REVIEW_INTERVAL, now);
         double flood = congestion.flood(now);
         unfinished.age(congestion.horizonAt(flood, now), congestion, now);
         greatestDemand = unfinished.greatestDemandOfCallers();
         coresOfSmallerFlows = unfinished.coresAskedBelow(greatestDemand / FAR_MORE, now);
-        reviewTrust(flood, (double) (now - reviewedAt) / 1e9, now);
+        reviewTrust(congestion.provenFlood(now), (double) (now - reviewedAt) / 1e9, now);
         reviewedAt = now;
         return now;
     }
 
+    /** Every gateway gains alike and loses in proportion, which evens out their shares. */
     private void reviewTrust(double flood, double elapsed, long now) {
-        double behind = 1 - congestion.horizonAt(flood, now) / congestion.timeInQueues();
-        if (congestion.isOver(now)) {
+        double horizon = congestion.horizonAt(flood, now);
+        double behind = 1 - horizon / congestion.timeInQueues();
+        boolean keepsUp = (pace.isInSlowStart() ? congestion.mostForThreads() : congestion.waitForThreads()) < horizon;
+        if (congestion.isOver(now) && keepsUp) {
             pace.restoreTrust(elapsed, now);
         } else if (behind > 0
                 && unfinished.overdueShare() > OVERDUE_SHARE_WHEN_BEHIND
                 && flood > OVERDUE_SHARE_WHEN_BEHIND
                 && !isLoadLight(now)) {
             pace.loseTrust(behind * flood * Math.min(elapsed, 2 * secondsOf(REVIEW_INTERVAL)));
-        } else if (congestion.waitForThreads() < congestion.horizonAt(flood, now)) {
-            pace.regainTrust(elapsed * Math.max(TRUST_REGAINED_IN_A_FLOOD, 1 - flood), now);
+        } else if (keepsUp) {
+            pace.regainTrust(elapsed, now);
         }
     }
 

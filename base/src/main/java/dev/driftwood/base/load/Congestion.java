@@ -41,13 +41,14 @@ final class Congestion {
     private static final double CALLS_THAT_PROVE_LITTLE = 8;
 
     private final DecayingCount offered;
+    private final RecentShare queuedForCores;
     private final RecentShare queued;
     private final RecentShare queueing;
     private final RecentShare refused;
     private final RecentShare refusedForAWhile;
     private final RecentShare refusedOfLongCalls;
-    private final RecentMinimum leastWait;
-    private final RecentMinimum standingQueue;
+    private final RecentWaits waits;
+    private double mostForThreads;
     private double waitForThreads;
     private double waitForCore;
     private long waitForCoreNotedAt;
@@ -55,13 +56,13 @@ final class Congestion {
     Congestion(long now) {
         waitForCoreNotedAt = now;
         offered = new DecayingCount(RecentShare.MEMORY, now);
+        queuedForCores = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, now);
         queued = new RecentShare(MEMORY_OF_QUEUES, secondsOf(MEMORY_OF_QUEUES) / 4, now);
         queueing = new RecentShare(RecentShare.MEMORY, Double.MIN_VALUE, now);
         refused = new RecentShare(RecentShare.MEMORY, CALLS_THAT_PROVE_LITTLE, now);
         refusedForAWhile = new RecentShare(MEMORY_OF_A_FLOOD, CALLS_THAT_PROVE_LITTLE, now);
         refusedOfLongCalls = new RecentShare(NodePace.MEMORY_OF_LONG_CALLS, CALLS_THAT_PROVE_LITTLE, now);
-        leastWait = new RecentMinimum(MEMORY_OF_QUEUES, now);
-        standingQueue = new RecentMinimum(MEMORY_OF_QUEUES, now);
+        waits = new RecentWaits(now);
     }
 
     void noteWaitForCore(Duration wait, long now) {
@@ -69,16 +70,21 @@ final class Congestion {
         waitForCore = secondsOf(wait);
     }
 
-    /** @param lag how long messages wait for a thread */
-    void review(Duration lag, Duration interval, long now) {
+    /**
+     * @param lag how long messages wait for a thread
+     * @param steepLoad in cores. Beyond it a queue grows too quickly for the calls that have ended to tell its length
+     */
+    void review(Duration lag, double steepLoad, Duration interval, long now) {
         // Only calls bring news of the cores, and requests for objects go on without any.
         if ((double) (now - waitForCoreNotedAt) / 1e9 > waitForCore + HORIZON_OF_A_BURST) {
             waitForCore = 0;
         }
-        waitForThreads = WAITS_FOR_A_THREAD * secondsOf(lag);
-        queued.add(waitForCore > SLOW_AFTER, secondsOf(interval), now);
+        mostForThreads = WAITS_FOR_A_THREAD * secondsOf(lag);
+        double seen = isOfferedMoreThan(steepLoad, now) ? mostForThreads : waits.mostInQueues(now);
+        waitForThreads = waits.shareOfWorkOnThreads(now) * Math.min(mostForThreads, seen);
+        queuedForCores.add(waitForCore > SLOW_AFTER, secondsOf(interval), now);
+        queued.add(Math.max(waitForCore, waitForThreads) > SLOW_AFTER, secondsOf(interval), now);
         queueing.add(isQueueing(), secondsOf(interval), now);
-        standingQueue.add(timeInQueues(), now);
     }
 
     void noteVerdict(boolean isRefused, double work, double pace, long now) {
@@ -92,8 +98,14 @@ final class Congestion {
         }
     }
 
-    void noteEnded(double wait, long now) {
-        leastWait.add(wait, now);
+    /** @param wait all that a call has waited until its end, or until it reached another service */
+    void noteWaited(double wait, double work, long now) {
+        waits.add(wait, timeInQueues(), work, now);
+    }
+
+    /** Going by the messages' wait alone, which other programs on the host lengthen too. */
+    double mostForThreads() {
+        return mostForThreads;
     }
 
     double waitForCore() {
@@ -115,7 +127,11 @@ final class Congestion {
 
     /** Whether calls queue, or more is asked than ends at this pace, so that they soon will. */
     boolean isOverloaded(double pace, long now) {
-        return isQueueing() || offered.at(now) > pace * secondsOf(RecentShare.MEMORY);
+        return isQueueing() || isOfferedMoreThan(pace, now);
+    }
+
+    private boolean isOfferedMoreThan(double cores, long now) {
+        return offered.at(now) > cores * secondsOf(RecentShare.MEMORY);
     }
 
     /** Whether queues are rare, and not merely short for a moment as in any flood. */
@@ -124,7 +140,7 @@ final class Congestion {
     }
 
     boolean hasLatelyQueued(long now) {
-        return queued.at(now) + refused.at(now) > SHARE_BY_CHANCE;
+        return queuedForCores.at(now) + refused.at(now) > SHARE_BY_CHANCE;
     }
 
     /** Whether most calls are being refused, as in no burst. */
@@ -134,17 +150,22 @@ final class Congestion {
 
     /** From 0 for a burst to 1 for a flood, among calls of about this weight. */
     double floodOf(double work, long now) {
-        return Math.clamp(NodePace.isLong(work) ? floodOfLongCalls(now) : floodOfFrequentCalls(now), 0, 1);
+        return Math.clamp(NodePace.isLong(work) ? floodOfLongCalls(now) : floodOfFrequentCalls(queued, now), 0, 1);
     }
 
     /** The same among any calls. */
     double flood(long now) {
-        return Math.clamp(Math.max(floodOfFrequentCalls(now), floodOfLongCalls(now)), 0, 1);
+        return Math.clamp(Math.max(floodOfFrequentCalls(queued, now), floodOfLongCalls(now)), 0, 1);
     }
 
-    /** Every gateway sees a lasting queue at the cores. Going by refusals alone, those that had none would keep the others' share. */
-    private double floodOfFrequentCalls(long now) {
-        double lasting = (queued.at(now) - SLOW_SHARE_OF_A_BURST) / (SLOW_SHARE_OF_A_QUEUE - SLOW_SHARE_OF_A_BURST);
+    /** The same, unless only threads queue and nothing is refused. Then it is the host that is busy, or the clients that wait. */
+    double provenFlood(long now) {
+        return Math.clamp(Math.max(floodOfFrequentCalls(queuedForCores, now), floodOfLongCalls(now)), 0, 1);
+    }
+
+    /** Every gateway sees a lasting queue. Going by refusals alone, those that had none would keep the others' share. */
+    private double floodOfFrequentCalls(RecentShare queue, long now) {
+        double lasting = (queue.at(now) - SLOW_SHARE_OF_A_BURST) / (SLOW_SHARE_OF_A_QUEUE - SLOW_SHARE_OF_A_BURST);
         return Math.max(Math.min(refused.at(now), refusedForAWhile.at(now)) / REFUSED_IN_A_FLOOD, lasting);
     }
 
@@ -153,10 +174,10 @@ final class Congestion {
         return isOver(now) ? 0 : refusedOfLongCalls.at(now) / REFUSED_IN_A_FLOOD;
     }
 
-    /** A flood shortens only the queue, so it leaves the time that even the quickest calls have spent outside of any. */
+    /** A flood shortens only the queue, so it leaves the time that calls spend outside of any. */
     double horizonAt(double flood, long now) {
-        double ownLength = leastWait.at(now) - standingQueue.at(now);
-        double least = Math.clamp(HORIZON_OF_A_FLOOD + ownLength, HORIZON_OF_A_FLOOD, HORIZON_OF_A_BURST);
+        double ownLength = waits.outsideOfQueues(now);
+        double least = Math.min(HORIZON_OF_A_FLOOD + ownLength, HORIZON_OF_A_BURST);
         return HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - least);
     }
 

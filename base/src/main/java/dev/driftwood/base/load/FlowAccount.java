@@ -5,6 +5,9 @@ import java.time.Duration;
 
 /** What one flow has lately sent to a node, and what of that is unfinished. Work is in seconds of CPU time. Not thread-safe. */
 final class FlowAccount {
+    /** What a call weighs once it no longer needs a core. */
+    static final double WORK_OF_A_SMALL_CALL = 0.02;
+
     private static final Duration DEMAND_MEMORY = Duration.ofMillis(500);
 
     /** A function's flow stands for many objects. So a hot object yields to it unless the function sends this many times more. */

@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /**
  * How fast the cluster gets through the work that one node admits, in seconds of CPU time a second. An idle node has no endings to
- * go by, so it is trusted to do a second's work on each core until it falls behind. Not thread-safe.
+ * go by, so until it falls behind it is trusted to do as much work as its functions get CPU time. Not thread-safe.
  */
 final class NodePace {
     private static final Duration MEMORY = Duration.ofSeconds(2);
@@ -24,20 +24,37 @@ final class NodePace {
     private final int cores;
     private final DecayingCount ended;
     private final DecayingCount endedOfLongCalls;
+    private double usableCores;
     private double trusted;
+
+    /** The best pace of late. */
+    private double seen;
 
     /** Less than its cores while it is cold. */
     private double mostTrusted;
 
     NodePace(int cores, long now) {
         this.cores = cores;
+        usableCores = cores;
         endSlowStart();
         ended = new DecayingCount(MEMORY, now);
         endedOfLongCalls = new DecayingCount(MEMORY_OF_LONG_CALLS, now);
     }
 
     double at(long now) {
-        return Math.max(measured(now), Math.max(trusted, LEAST));
+        return Math.max(measured(now), Math.max(Math.min(trusted, mostCredible()), LEAST));
+    }
+
+    private double mostCredible() {
+        return Math.max(usableCores, seen);
+    }
+
+    double usableCores() {
+        return usableCores;
+    }
+
+    void noteShareOfCores(double share) {
+        usableCores = share * cores;
     }
 
     private double measured(long now) {
@@ -58,19 +75,24 @@ final class NodePace {
         mostTrusted = 0;
     }
 
+    boolean isInSlowStart() {
+        return mostTrusted < cores;
+    }
+
     void endSlowStart() {
         trusted = cores;
         mostTrusted = cores;
     }
 
     void loseTrust(double forSeconds) {
-        trusted *= Math.exp(-forSeconds / SECONDS_TO_LOSE_TRUST);
+        trusted = Math.min(trusted, mostCredible()) * Math.exp(-forSeconds / SECONDS_TO_LOSE_TRUST);
     }
 
     /** A pace that has been seen is trusted for a while too, since a stall ends nothing and says nothing of the cores. */
     void regainTrust(double forSeconds, long now) {
         double step = cores * forSeconds / SECONDS_TO_REGAIN_TRUST;
         mostTrusted = Math.min(cores, mostTrusted + step);
+        seen = Math.max(measured(now), seen - step);
         trusted = Math.max(measured(now), Math.clamp(cores, trusted - step, trusted + step));
     }
 

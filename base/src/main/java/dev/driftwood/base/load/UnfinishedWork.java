@@ -25,6 +25,7 @@ final class UnfinishedWork {
         private final long forgottenAt;
         private FlowAccount.Tally tally;
         boolean waitsElsewhere;
+        boolean hasPassedThreads;
 
         Request(FlowAccount account, double work, long since, long forgottenAt) {
             this.account = account;
@@ -125,7 +126,9 @@ final class UnfinishedWork {
                 all.remove();
                 subtract(request);
             } else if (request.account.flow.kind() == AdmissionFlow.Kind.STORAGE) {
-                request.age(horizon, congestion.waitForThreads(), now);
+                request.age(horizon, congestion.mostForThreads(), now);
+            } else if (request.hasPassedThreads) {
+                request.age(horizon, congestion.waitForCore(), now);
             } else {
                 request.age(horizon, congestion.timeInQueues(), now);
             }

@@ -52,6 +52,45 @@ class AdmissionSimulationTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"5, 1.5", "5, 10", "40, 2", "100, 1.5", "100, 2", "100, 10"})
+    void nodesThatGetUnderHalfOfTheirCoresServeAFloodOnTimeFromItsOnset(int millis, double timesCapacity) {
+        double speed = cluster.drawSpeeds(0.4, 0.5);
+        Source flood = source("flood", Kind.FUNCTION, millis, second -> speed * (second < 4 ? 0.6 : timesCapacity));
+        cluster.run(8, flood);
+
+        assertThat(servedOnTime(4, 8, flood)).isGreaterThan(0.9 * speed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {25, 130})
+    void justAboveTheCapacityOfCrowdedNodesALastingQueueForThreadsIsAFloodToo(int waitsForAThread) {
+        double speed = 0.45;
+        cluster.changeSpeed(NODES, speed, 0);
+        cluster.queueForThreads(waitsForAThread);
+        Source flood = source("flood", Kind.FUNCTION, SMALL, _ -> 1.1 * speed);
+        cluster.run(SECONDS, flood);
+
+        assertThat(servedOnTime(0, SECONDS, flood)).isGreaterThan(0.9 * speed);
+    }
+
+    @Test
+    void busyNodesWhoseThreadsLagAndWhoseCommitsAreSlowRefuseNoThumbnailThatTheyHaveCoresFor() {
+        cluster = new QueueingModel(24, 8, 1);
+        double speed = cluster.drawSpeeds(0.65, 0.7);
+        cluster.delayThreads(24, Duration.ofMillis(2), 0);
+        Duration cpu = Duration.ofMillis(THUMBNAIL);
+        var load = new Source(
+                new AdmissionFlow("load", Kind.FUNCTION),
+                cpu,
+                false,
+                _ -> 0.9 * speed * cluster.capacityFor(cpu),
+                new QueueingModel.Wait(_ -> 0.25, false));
+        cluster.run(SECONDS, load);
+
+        assertThat(shareOnTime(0, SECONDS, load)).isGreaterThan(0.99);
+    }
+
+    @ParameterizedTest
     @CsvSource({"12, 1.1", "12, 2", "12, 10", "12, 50", "3, 10", "100, 10"})
     void aFloodSettlesWithTheCoresFullAndTheQueuesShort(int nodes, double timesCapacity) {
         cluster = new QueueingModel(nodes, 2, 1);

@@ -102,9 +102,12 @@ public final class QueueingModel {
         after(nanos(atSecond), () -> nodes.subList(0, ofNodes).forEach(node -> node.speed = to));
     }
 
-    /** Each node's is drawn between the two. Returns their mean. */
+    /** Each node's is drawn between the two, and a node knows it if it is slow, as from its turns' CPU time. Returns their mean. */
     public double drawSpeeds(double least, double most) {
-        nodes.forEach(node -> node.speed = random.nextDouble(least, most));
+        for (Node node : nodes) {
+            node.speed = random.nextDouble(least, most);
+            node.admission.noteShareOfCores(Math.min(1, node.speed));
+        }
         return nodes.stream().mapToDouble(node -> node.speed).average().orElseThrow();
     }
 
@@ -197,6 +200,9 @@ public final class QueueingModel {
         Run run = compute(source);
         double took = SECONDS_TO_COMMIT + run.took() + (random.nextDouble() < stalledShare ? 10 : 0);
         calls.add(new Call(source, gateway, sentAt, true, run.queueing(), took));
+        if (source.waitOfEach().isForeseen()) {
+            after(nanos(took), () -> node.admission.noteBeginsToWait(call));
+        }
         after(
                 nanos(took + source.waitOfEach().secondsIfSentAt().applyAsDouble(sentAt)),
                 () -> node.admission.release(call, true));

@@ -36,6 +36,11 @@ public final class InvocationAdmission {
     public interface CoreQueues {
         Duration waitFor(boolean isShort);
 
+        /** How much of its cores' time a turn gets. */
+        default double cpuShare() {
+            return 1;
+        }
+
         /** Whether enough background work is waiting to take each core that falls idle. */
         default boolean isBackgroundBehind() {
             return false;
@@ -120,12 +125,18 @@ public final class InvocationAdmission {
             return refuse(hasMemory.getAsBoolean() ? shortOfWorkers : shortOfMemory);
         }
         controller.noteWaitForCore(cores.waitFor(false));
+        controller.noteShareOfCores(cores.cpuShare());
         return controller.admit(flowOf(request), costOf(request, isShared), SendId.of(request)) || refuse(shortOfShare);
     }
 
     /** See {@link AdmissionController#noteWaitsElsewhere}. */
     void noteWaitsElsewhere(Request admitted) {
         controller.noteWaitsElsewhere(SendId.of(admitted));
+    }
+
+    /** See {@link AdmissionController#noteBeginsToWait}. */
+    public void noteBeginsToWait(Request admitted) {
+        controller.noteBeginsToWait(SendId.of(admitted));
     }
 
     /** See {@link AdmissionController#confirm}. */

@@ -249,7 +249,8 @@ public final class WorkerPool implements GuestExecutor, InvocationAdmission.Core
     }
 
     /** See {@link EffectiveCpuShare}. */
-    synchronized double cpuShare() {
+    @Override
+    public synchronized double cpuShare() {
         return share.value();
     }
 

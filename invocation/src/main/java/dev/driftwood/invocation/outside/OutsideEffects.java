@@ -13,6 +13,7 @@ import dev.driftwood.invocation.outside.OutsideClient.Stopped;
 import dev.driftwood.invocation.wire.Environment;
 import dev.driftwood.invocation.wire.OutsideProgress;
 import dev.driftwood.invocation.wire.OutsideRequest;
+import dev.driftwood.invocation.wire.Request;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Answers a function's settings and its requests to other services. It waits for a reply without a core, and may be spilled meanwhile.
@@ -27,7 +29,8 @@ import java.util.Optional;
  * <p><b>What can repeat.</b> A function that has been granted an origin runs only once it is accepted, is never hedged, and shares no work.
  * So a request is repeated only by a later run of the same invocation. {@link IdempotencyKeys} says when it has the same key.
  */
-public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswerer inner) implements EffectAnswerer {
+public record OutsideEffects(Attempt attempt, OutsideClient client, Consumer<Request> onWait, EffectAnswerer inner)
+        implements EffectAnswerer {
     private static final int MAX_REQUESTS = 100;
 
     /** These are committed with the outcome, which must fit in a log entry. */
@@ -91,6 +94,7 @@ public record OutsideEffects(Attempt attempt, OutsideClient client, EffectAnswer
 
     private EffectAnswer send(OutsideRequest request, Effect.Fetch fetch, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
+        onWait.accept(attempt.request());
         try {
             return client.send(
                     request,

@@ -6,9 +6,15 @@ import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.EffectAnswerer;
 import dev.driftwood.invocation.attempt.Feature;
 import dev.driftwood.invocation.attempt.PermanentFailureException;
+import dev.driftwood.invocation.wire.Request;
+import java.util.function.Consumer;
 
-/** Wraps the feature that opens renditions, so that one of those can be a request's body. */
-public record OutsideFeature(OutsideClient client, Feature inner) implements Feature {
+/**
+ * Wraps the feature that opens renditions, so that one of those can be a request's body.
+ *
+ * @param onWait is told of each call that begins to wait for a service
+ */
+public record OutsideFeature(OutsideClient client, Consumer<Request> onWait, Feature inner) implements Feature {
     @Override
     public RunInputs inputs(Attempt attempt, RunInputs usual) {
         return inner.inputs(attempt, usual);
@@ -16,7 +22,7 @@ public record OutsideFeature(OutsideClient client, Feature inner) implements Fea
 
     @Override
     public EffectAnswerer effects(Attempt attempt, EffectAnswerer objects) {
-        return new OutsideEffects(attempt, client, inner.effects(attempt, objects));
+        return new OutsideEffects(attempt, client, onWait, inner.effects(attempt, objects));
     }
 
     @Override

@@ -111,7 +111,7 @@ class IdempotencyKeysTest {
         private Run fetches(String path, String body, Optional<Effect.Read> object) throws Exception {
             var fetch =
                     new Effect.Fetch("POST", ORIGIN + path, List.of(), ByteString.copyFromUtf8(body), object, false);
-            var _ = new OutsideEffects(attempt, this, null).perform(fetch, null, null);
+            var _ = new OutsideEffects(attempt, this, _ -> {}, null).perform(fetch, null, null);
             return this;
         }
 

@@ -1,0 +1,21 @@
+# A lagging thread was taken for a queue
+
+> Bug, [load](areas/load.md).
+
+**How it showed.** [On crowded cores](5403-only-a-queue-is-overload.md) a burst's refusals outlasted it. With three busy loops on each core, nodes that had served 240 fetching calls a second served 189, 161, 158 and 140 in the next 20 s.
+
+**The cause.** A call's time in queues was reckoned as 130 times a message's wait for a thread. On full cores that factor was measured as 30 to 90 at a wait of 1 to 9 ms, and as 9 to 30 above it.
+Other programs lengthen that wait too, and no refusal shortens it. So a wait of 5 ms explained any call's length, every waiting call kept its place, and each round admitted fewer than the last.
+
+**The fix.** The guess is now only a limit, and `RecentWaits` sets two more.
+
+- A queue delays nearly all calls, so it is no longer than their waits' harmonic mean. A call that fetches counts only until it reaches its service, and after that only a queue for cores keeps its place.
+- What a call computes beyond 20 ms queues for cores, which is measured. So thumbnails' thread waits count for a fifth.
+
+That mean, less the time in queues, also replaces the least recent wait as a call's own length.
+
+**What failed.** With the mean as a limit at any load, a flood's first 4 s at ten times had 0.58 of the capacity on time in place of 0.87, since ended calls tell of a shorter queue. It now holds up to twice the pace.
+
+**Test.** A sixth property in `RefusalPropertiesTest` makes every thread wait 5 to 50 ms. It failed for 19 seeds of 24 before, and fails for none of 100.
+
+**What is left.** If threads lag and nearly all calls also wait for something that was not foreseen, such as slow syncs on every node, the two limits agree on a queue that is none.
