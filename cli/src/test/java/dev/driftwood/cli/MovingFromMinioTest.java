@@ -168,6 +168,27 @@ class MovingFromMinioTest {
         }
     }
 
+    @Test
+    void aRestoredBucketThatFollowsAgainGetsWhatItsOriginHasOverwritten() {
+        List.of("copied", "written").forEach(key -> changeThere(key, content()));
+        follow(Map.of());
+        changeHere("written", content());
+        terminal.succeeds("backup", "--to", place());
+        List.of("copied", "written").forEach(key -> changeThere(key, "overwritten"));
+
+        try (var fresh = new Terminal()) {
+            site = LocalCluster.createDetached(fresh.dir(), ClusterSpec.of(1, 0))
+                    .start()
+                    .client();
+            fresh.succeeds("restore", "--from", place());
+            follow(Map.of("copy_rest", true));
+            fresh.succeeds("origin", "status", "photos", "--wait");
+
+            assertThat(read(site, "copied")).isEqualTo("overwritten");
+            check("written");
+        }
+    }
+
     private void takeSteps(boolean isOriginInUse) {
         for (int step = 0; step < STEPS_IN_A_PHASE; step++) {
             String key = key(random.nextInt(KEYS));

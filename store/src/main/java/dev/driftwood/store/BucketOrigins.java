@@ -27,8 +27,8 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
     public static final String SETTING = "origin";
 
     /**
-     * A bucket that follows already keeps its deletes. One that is done with this very origin stays so, since a repeated request would
-     * otherwise bring deleted keys back.
+     * A bucket that follows already, or did until a removal, keeps its deletes. One that is done with this very origin stays so until they
+     * are {@linkplain #forget forgotten}, since it has remembered none since.
      *
      * @return the record as it is then, once every read and write obeys it. Nothing if there is no such bucket
      */
@@ -48,28 +48,39 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
     }
 
     /** Copies from another store become the bucket's own. While it follows, a new endpoint for the same bucket is taken for the same store. */
-    private static OriginRecord succeed(OriginRecord old, OriginRecord fresh) {
+    private OriginRecord succeed(OriginRecord old, OriginRecord fresh) {
         boolean isSameSource = sourceOf(old).equals(sourceOf(fresh));
-        if (old.getIsDone() && !old.getIsRemoved() && isSameSource) {
+        boolean isSameName = old.getBucket().equals(fresh.getBucket());
+        if (!remembersDeletes(old) && !old.getIsForgotten() && isSameSource) {
             return old;
         }
         return fresh.toBuilder()
-                .setId((remembersDeletes(old) ? old : fresh).getId())
-                .setCopyMark(
-                        (isSameSource || (!old.getIsDone() && old.getBucket().equals(fresh.getBucket())) ? old : fresh)
-                                .getCopyMark())
-                .setLacksUntilMillis(old.getLacksUntilMillis())
+                .setId((!old.getIsDone() || (old.getIsPaused() && isSameName) ? old : fresh).getId())
+                .setCopyMark((isSameSource || (!old.getIsDone() && isSameName) ? old : fresh).getCopyMark())
+                .setLacksUntilMillis(Math.max(old.getLacksUntilMillis(), old.getIsPaused() ? wallClock.millis() : 0))
                 .setUpgradedMillis(old.getUpgradedMillis())
                 .build();
     }
 
+    /** Unless every object has been copied, the bucket goes on remembering deletes, in case it follows again. */
     public boolean remove(String bucket, Deadline deadline) {
-        long now = wallClock.millis();
         return change(
                 bucket,
-                present -> present.map(old ->
-                        ended(old, old.getIsDone() ? 0 : now).setIsRemoved(true).build()),
+                present -> present.map(
+                        old -> removed(old).setIsPaused(remembersDeletes(old)).build()),
                 deadline);
+    }
+
+    /** Removes the origin and the deletes. If it is followed again, it answers for every key that is absent here. */
+    public boolean forget(String bucket, Deadline deadline) {
+        return change(
+                bucket,
+                present -> present.map(old -> removed(old).setIsForgotten(true).build()),
+                deadline);
+    }
+
+    private OriginRecord.Builder removed(OriginRecord old) {
+        return ended(old, old.getIsDone() ? 0 : wallClock.millis()).setIsRemoved(true);
     }
 
     /**

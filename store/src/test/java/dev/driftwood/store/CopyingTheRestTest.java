@@ -3,6 +3,7 @@ package dev.driftwood.store;
 import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectVersion;
@@ -11,6 +12,7 @@ import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.LifecycleRules;
 import dev.driftwood.store.wire.OriginRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -86,6 +88,43 @@ class CopyingTheRestTest extends OriginScenario {
         assertThat(open("redated").modified()).isAfter(FakeOrigin.DATE);
         assertThat(open("retagged").metadata().user()).containsEntry(MetadataRules.TAGS, "visible=no");
         assertThat(origin.downloads).hasValue(5);
+    }
+
+    @Test
+    void theSameBytesThatWerePutAgainInTheSameSecondBringTheirMetadata() {
+        for (String key : List.of("retyped", "described", "tagged-here")) {
+            origin.put(key, "bytes");
+            read(key);
+        }
+        store.write(
+                new Mutation.SetAttribute(name("tagged-here"), MetadataRules.TAGS, "by=us", OptionalLong.empty()),
+                deadline());
+        origin.metadata.put("retyped", new Metadata("image/gif", FakeOrigin.METADATA.user()));
+        origin.metadata.put("described", FakeOrigin.METADATA.with(Map.of("x-amz-meta-by", "Bob")));
+        origin.metadata.put("tagged-here", origin.metadata.get("described"));
+
+        copyTheRest();
+
+        assertThat(open("retyped").metadata().contentType()).isEqualTo("image/gif");
+        assertThat(open("described").metadata().user()).containsEntry("x-amz-meta-by", "Bob");
+        assertThat(open("tagged-here").metadata().user())
+                .containsEntry("x-amz-meta-by", "Bob")
+                .containsEntry(MetadataRules.TAGS, "by=us");
+    }
+
+    @Test
+    void aCopyThatIsDoneBeginsAgainOnlyOnceItsDeletesHaveBeenForgotten() {
+        origin.put("cat", "meow");
+        copyTheRest();
+        delete("cat");
+
+        store.origins().settings().remove(BUCKET, deadline());
+        assertThat(follow(RECORD.toBuilder()).getIsDone()).isTrue();
+        assertThat(read("cat")).isEmpty();
+
+        store.origins().settings().forget(BUCKET, deadline());
+        follow(RECORD.toBuilder());
+        assertThat(read("cat")).contains("meow");
     }
 
     @Test

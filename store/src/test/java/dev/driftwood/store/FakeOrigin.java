@@ -33,6 +33,7 @@ final class FakeOrigin implements OriginClient {
     final Set<String> refused = ConcurrentHashMap.newKeySet();
     final Map<String, Instant> dates = new ConcurrentHashMap<>();
     final Map<String, String> tags = new ConcurrentHashMap<>();
+    final Map<String, Metadata> metadata = new ConcurrentHashMap<>();
     final AtomicInteger downloads = new AtomicInteger();
     volatile Runnable beforeReply = () -> {};
     volatile boolean throttlesLaterPages;
@@ -61,13 +62,13 @@ final class FakeOrigin implements OriginClient {
                 Etag.of(bytes),
                 Optional.of(Etag.of(bytes)),
                 dates.getOrDefault(key, DATE),
-                METADATA.with(Map.of(MetadataRules.TAGS, tagsOf(origin, key))),
+                metadataOf(origin, key),
                 (damagesBytes ? ByteString.copyFrom(new byte[bytes.size()]) : bytes).newInput()));
     }
 
     @Override
-    public String tagsOf(OriginRecord origin, String key) {
-        return tags.getOrDefault(key, "");
+    public Metadata metadataOf(OriginRecord origin, String key) {
+        return metadata.getOrDefault(key, METADATA).with(Map.of(MetadataRules.TAGS, tags.getOrDefault(key, "")));
     }
 
     @Override

@@ -296,17 +296,31 @@ class OriginTest extends OriginScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Following an origin again after its removal brings deleted keys back",
-            with = "the deleted key")
     void aDeleteOutlastsTheRemovalOfItsOrigin() {
+        List.of("before", "after", "kept").forEach(key -> origin.put(key, "old"));
+        read("after");
+        delete("before");
+        store.origins().settings().remove(BUCKET, deadline());
+        delete("after");
+        store.origins().settings().remove(BUCKET, deadline());
+        rig.ageEverything();
+
+        follow(RECORD.toBuilder());
+
+        assertThat(read("before")).isEmpty();
+        assertThat(read("after")).isEmpty();
+        assertThat(list("", "", 10)).containsExactly("kept");
+    }
+
+    @Test
+    void theDeletesOfAnOriginThatWasRemovedHideNothingOfAnotherBucket() {
         origin.put("cat", "meow");
         delete("cat");
         store.origins().settings().remove(BUCKET, deadline());
 
-        follow(RECORD.toBuilder());
+        follow(RECORD.toBuilder().setBucket("second"));
 
-        assertThat(read("cat")).as("the deleted key").isEmpty();
+        assertThat(read("cat")).contains("meow");
     }
 
     /** Reads a key of the origin's, and runs the rival once the origin has found the object. */

@@ -1,5 +1,8 @@
 package dev.driftwood.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.driftwood.store.object.CopyMark;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.tooling.Json;
 import java.util.ArrayList;
@@ -23,7 +26,8 @@ record Version(
         long absentFromMillis,
         long absentUntilMillis,
         String contentType,
-        Map<String, String> metadata) {
+        Map<String, String> metadata,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<CopyMark> copyOf) {
     /** The same in a cluster that was restored from this one. Tags change in place, so the metadata is no part of it. */
     String identity() {
         return Json.compact(List.of(key, etag, size, modifiedMillis));

@@ -130,11 +130,17 @@ public final class OriginCommand {
 
     @Command(
             name = "remove",
-            header = "Forget the origin. Objects that have not been copied can then no longer be read here.")
+            header = "Stop following. Objects that have not been copied can then no longer be read here.")
     static final class Remove extends OfABucket {
+        @Option(
+                names = "--forget-deletes",
+                description = "Stop remembering which keys were deleted here. Following again brings them back.")
+        boolean forgetsDeletes;
+
         @Override
         public void run() {
-            Replies.require(connection.client().send("DELETE", path()));
+            Replies.require(
+                    connection.client().send("DELETE", path() + (forgetsDeletes ? "?forget_deletes=true" : "")));
             output.print(Json.parse("{}"), () -> System.out.println(bucket + " has no origin"));
         }
     }

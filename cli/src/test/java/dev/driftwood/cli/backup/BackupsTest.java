@@ -23,7 +23,9 @@ class BackupsTest {
         var versions = new ArrayList<SavedVersion>();
         for (String key : List.of("a", "b", "c", "d", "gone")) {
             versions.add(new SavedVersion(
-                    "photos", new Version(key, 0, 1, false, 1, "etag", 0, 0, false, 0, 0, "", Map.of()), List.of()));
+                    "photos",
+                    new Version(key, 0, 1, false, 1, "etag", 0, 0, false, 0, 0, "", Map.of(), List.of()),
+                    List.of()));
             var _ = SavedFile.write(
                     backups.storage(), "x", _ -> versions.getLast().contentName());
         }

@@ -9,6 +9,7 @@ import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.s3.S3OriginClient;
 import dev.driftwood.invocation.outside.HttpUrl;
+import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record OriginEndpoints(ObjectStore store, S3OriginClient client, Credentials owner) {
 
     private static final int MAX_BODY_BYTES = 4096;
+    private static final String FORGET_DELETES = "forget_deletes";
     private static final Set<String> FIELDS = Set.of(
             "endpoint",
             "bucket",
@@ -68,7 +70,8 @@ public record OriginEndpoints(ObjectStore store, S3OriginClient client, Credenti
         return List.of(
                 Endpoint.of("put_origin", "PUT", one, this::put).accepting(AcceptedInputs.NONE.withBody()),
                 Endpoint.of("find_origin", "GET", one, this::find),
-                Endpoint.of("delete_origin", "DELETE", one, this::delete));
+                Endpoint.of("delete_origin", "DELETE", one, this::delete)
+                        .accepting(AcceptedInputs.NONE.withParameters(FORGET_DELETES)));
     }
 
     /** For work that goes through a bucket's shards, and would pass over what is only at its origin. */
@@ -92,13 +95,14 @@ public record OriginEndpoints(ObjectStore store, S3OriginClient client, Credenti
                     .set(bucket, origin, Api.deadlineOfASweep())
                     .orElseThrow(() -> BucketEndpoints.noSuchBucket(call));
             // Whoever asks for the rest takes "done" to cover all that the origin has by now.
-            if (origin.getCopiesRest()
-                    && saved.getIsDone()
-                    && !store.origins().isAsItWasCopied(bucket, saved, origin, Api.transferDeadline())) {
+            if (saved.getIsRemoved()
+                    || (origin.getCopiesRest()
+                            && saved.getIsDone()
+                            && !store.origins().isAsItWasCopied(bucket, saved, origin, Api.transferDeadline()))) {
                 throw ErrorCode.PRECONDITION_FAILED.because(
-                        "The copy from this origin ended before this request, and the origin may have"
-                                + " changed since. Nothing more is copied. To copy what it has now, remove the origin and follow it again, which"
-                                + " brings back the keys that were deleted here.");
+                        "The copy from this origin ended before this request, and the origin may have changed since."
+                                + " Nothing more is copied. To copy what it has now, run 'origin remove --forget-deletes'"
+                                + " and follow it again, which brings back the keys that were deleted here.");
             }
         } catch (OriginFailure failure) {
             throw (failure.mayPass() ? ErrorCode.ORIGIN_UNAVAILABLE : ErrorCode.INVALID_ARGUMENT)
@@ -142,7 +146,15 @@ public record OriginEndpoints(ObjectStore store, S3OriginClient client, Credenti
     }
 
     private Response delete(Endpoint.Call call) throws RequestFailure {
-        if (!store.origins().settings().remove(ObjectName.checkBucket(call.variable()), Api.deadlineOfASweep())) {
+        String bucket = ObjectName.checkBucket(call.variable());
+        BucketOrigins settings = store.origins().settings();
+        boolean exists =
+                switch (call.request().target().parameter(FORGET_DELETES).orElse("false")) {
+                    case "false" -> settings.remove(bucket, Api.deadlineOfASweep());
+                    case "true" -> settings.forget(bucket, Api.deadlineOfASweep());
+                    default -> throw ErrorCode.INVALID_ARGUMENT.because("'" + FORGET_DELETES + "' is true or false.");
+                };
+        if (!exists) {
             throw BucketEndpoints.noSuchBucket(call);
         }
         return Response.empty(204);

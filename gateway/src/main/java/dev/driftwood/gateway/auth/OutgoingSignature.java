@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 
-/** Signs a GET to another S3 store with AWS Signature Version 4. */
+/** Signs a request without a body to another S3 store with AWS Signature Version 4. */
 public final class OutgoingSignature {
 
     private static final String SIGNED = "host;x-amz-content-sha256;x-amz-date";
@@ -16,12 +16,12 @@ public final class OutgoingSignature {
 
     /** @param url with its path and query in canonical form, and without a default port */
     public static Map<String, String> headersFor(
-            URI url, String region, String accessKey, String secretKey, Instant now) {
+            String method, URI url, String region, String accessKey, String secretKey, Instant now) {
         String timestamp = SignatureV4.TIMESTAMP.format(now);
         String scope = timestamp.substring(0, 8) + "/" + region + "/s3/aws4_request";
         String canonical = String.join(
                 "\n",
-                "GET",
+                method,
                 url.getRawPath(),
                 Objects.requireNonNullElse(url.getRawQuery(), ""),
                 "host:" + url.getRawAuthority(),

@@ -2,12 +2,14 @@ package dev.driftwood.gateway.backup;
 
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.CopyMark;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.Original;
 import dev.driftwood.store.object.PutRequest;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -17,6 +19,7 @@ import java.util.Optional;
  * @param versionId 0 if it was written without versioning
  * @param number by which its bytes can be read
  * @param noncurrentMillis when another version took its place, or 0
+ * @param copyOf has one entry if it is a copy from an origin
  */
 record VersionDescription(
         String key,
@@ -31,7 +34,9 @@ record VersionDescription(
         long absentFromMillis,
         long absentUntilMillis,
         String contentType,
-        Map<String, String> metadata) {
+        Map<String, String> metadata,
+        List<CopyMark> copyOf) {
+
     static VersionDescription of(ObjectVersion version) {
         return new VersionDescription(
                 version.name().key(),
@@ -46,7 +51,8 @@ record VersionDescription(
                 version.place().absence().fromMillis(),
                 version.place().absence().untilMillis(),
                 version.metadata().contentType(),
-                version.metadata().user());
+                version.metadata().user(),
+                version.place().copy().stream().toList());
     }
 
     /**
@@ -69,7 +75,8 @@ record VersionDescription(
                         false,
                         0,
                         earliestMillis == 0 ? 0 : Absence.UNTIL_ITS_PUT,
-                        new Absence(modified.toEpochMilli(), Absence.UNTIL_ITS_PUT))));
+                        new Absence(modified.toEpochMilli(), Absence.UNTIL_ITS_PUT),
+                        Optional.empty())));
     }
 
     PutRequest toPut(String bucket, Condition condition, long newNumber, long replacedMillis) {
@@ -85,6 +92,7 @@ record VersionDescription(
                         isDeleteMarker,
                         newNumber,
                         replacedMillis,
-                        new Absence(absentFromMillis, absentUntilMillis))));
+                        new Absence(absentFromMillis, absentUntilMillis),
+                        copyOf.stream().findFirst())));
     }
 }

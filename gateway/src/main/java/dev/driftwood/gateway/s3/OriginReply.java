@@ -12,12 +12,12 @@ import java.util.Set;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
-import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 
 /** An origin's reply whose head has arrived. */
-record OriginReply(HttpGet request, ClassicHttpResponse http) {
+record OriginReply(HttpUriRequestBase request, ClassicHttpResponse http) {
 
     private static final int MAX_DOCUMENT_BYTES = 8 << 20;
     private static final int MAX_DEPTH = 8;

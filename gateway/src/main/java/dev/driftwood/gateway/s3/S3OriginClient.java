@@ -42,10 +42,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.Header;
 
-/** Reads another S3 store, by path. It sends only GETs, and is the only code that sees an origin's secret key. */
+/** Reads another S3 store, by path. It sends only GETs and HEADs, and is the only code that sees an origin's secret key. */
 public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSource clock) implements OriginClient {
 
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
@@ -91,7 +91,7 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
             if (AMBIGUOUS_KEY.matcher(key).find() && !isListed(origin, key)) {
                 return Optional.empty();
             }
-            OriginReply reply = send(origin, "/" + PercentEncoding.encodePath(key), LONGEST_SILENCE);
+            OriginReply reply = send("GET", origin, "/" + PercentEncoding.encodePath(key), LONGEST_SILENCE);
             if (reply.status() != 200) {
                 // Any other 404 may be a missing bucket's, or a proxy's.
                 String code = reply.errorCode();
@@ -164,14 +164,26 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
     }
 
     @Override
-    public String tagsOf(OriginRecord origin, String key) throws OriginFailure {
-        return guarded(() -> new Tags(send(origin, "/" + PercentEncoding.encodePath(key) + "?tagging=", LONGEST_SILENCE)
-                        .document("Tagging")
-                        .all("TagSet")
-                        .stream()
-                        .flatMap(set -> set.all("Tag").stream())
-                        .map(tag -> new RequestTarget.Parameter(textOf(tag, "Key"), textOf(tag, "Value")))
-                        .toList())
+    public Metadata metadataOf(OriginRecord origin, String key) throws OriginFailure {
+        return guarded(() -> {
+            OriginReply reply = send("HEAD", origin, "/" + PercentEncoding.encodePath(key), LONGEST_SILENCE);
+            reply.http().close();
+            if (reply.status() != 200) {
+                throw reply.refusal("");
+            }
+            return metadataOf(reply).with(Map.of(Tags.ATTRIBUTE, tagsOf(origin, key)));
+        });
+    }
+
+    private String tagsOf(OriginRecord origin, String key) throws OriginFailure {
+        return guarded(() -> new Tags(
+                        send("GET", origin, "/" + PercentEncoding.encodePath(key) + "?tagging=", LONGEST_SILENCE)
+                                .document("Tagging")
+                                .all("TagSet")
+                                .stream()
+                                .flatMap(set -> set.all("Tag").stream())
+                                .map(tag -> new RequestTarget.Parameter(textOf(tag, "Key"), textOf(tag, "Value")))
+                                .toList())
                 .encode());
     }
 
@@ -205,7 +217,7 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
                 Map.of("list-type", "2", "encoding-type", "url", "max-keys", Integer.toString(Listing.MAX_ENTRIES)));
         query.putAll(parameters);
         query.values().removeIf(String::isEmpty);
-        OriginReply reply = send(origin, "?" + encode(query), patience);
+        OriginReply reply = send("GET", origin, "?" + encode(query), patience);
         if (reply.status() == 400) {
             String code = reply.errorCode();
             if (NO_SUCH_KEY.contains(code) && query.containsKey("prefix")) {
@@ -266,7 +278,7 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
     }
 
     /** @param target what follows the bucket's name */
-    private OriginReply send(OriginRecord origin, String target, Duration patience) throws IOException {
+    private OriginReply send(String method, OriginRecord origin, String target, Duration patience) throws IOException {
         if (patience.isZero()) {
             throw new InterruptedIOException();
         }
@@ -275,8 +287,8 @@ public record S3OriginClient(OutboundHttp http, ClusterSecret sealer, InstantSou
                 .orElseThrow(
                         () -> new OriginFailure("cluster.secret has changed since it was set. Set it again", false))
                 .toStringUtf8();
-        var request = new HttpGet(url);
-        OutgoingSignature.headersFor(url, origin.getRegion(), origin.getAccessKey(), secretKey, clock.instant())
+        var request = new HttpUriRequestBase(method, url);
+        OutgoingSignature.headersFor(method, url, origin.getRegion(), origin.getAccessKey(), secretKey, clock.instant())
                 .forEach(request::setHeader);
         return new OriginReply(request, http.open(request, patience));
     }

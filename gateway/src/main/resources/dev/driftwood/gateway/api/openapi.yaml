@@ -1053,7 +1053,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: delete_origin
-      summary: Forget the origin. Objects that have not been copied can then no longer be read here
+      summary: Stop following the origin. Objects that have not been copied can then no longer be read here
+      parameters:
+        - {name: forget_deletes, in: query, schema: {type: boolean, default: false}, description: Following again then brings back the keys that were deleted here}
       responses:
         "204": {description: The bucket has no origin}
         default: {$ref: "#/components/responses/Error"}

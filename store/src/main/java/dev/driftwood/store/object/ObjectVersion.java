@@ -1,6 +1,7 @@
 package dev.driftwood.store.object;
 
 import java.time.Instant;
+import java.util.Optional;
 
 /**
  * One immutable version of an object.
@@ -39,7 +40,8 @@ public record ObjectVersion(
             boolean isDeleteMarker,
             boolean hasHistory,
             boolean hadPredecessor,
-            Absence absence) {
+            Absence absence,
+            Optional<CopyMark> copy) {
         public boolean isLatest() {
             return noncurrentMillis == 0;
         }
@@ -55,6 +57,6 @@ public record ObjectVersion(
                 modified,
                 Instant.EPOCH,
                 metadata,
-                new Place(0, version, 0, false, false, false, Absence.NONE));
+                new Place(0, version, 0, false, false, false, Absence.NONE, Optional.empty()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.driftwood.store.object;
 
 import java.time.Instant;
+import java.util.Optional;
 
 /** What a version that is restored from a backup keeps of the one that was backed up, beside its bytes and metadata. */
 public record Original(
@@ -10,4 +11,5 @@ public record Original(
         boolean isDeleteMarker,
         long newNumber,
         long replacedMillis,
-        Absence absence) {}
+        Absence absence,
+        Optional<CopyMark> copy) {}

@@ -20,7 +20,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drops the {@link OriginDeletes} of the shards that this node leads, once their bucket has stopped following. */
+/** Drops the {@link OriginDeletes} of the shards that this node leads, once their bucket no longer remembers them. */
 record DeleteCollector(Origins.Node node) implements PeriodicTask.Round {
 
     static final Duration INTERVAL = Duration.ofMinutes(1);

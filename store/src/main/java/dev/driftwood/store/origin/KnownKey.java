@@ -1,10 +1,13 @@
 package dev.driftwood.store.origin;
 
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.ListedAtOrigin;
 import dev.driftwood.store.wire.OriginRecord;
 import dev.driftwood.store.wire.Version;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What a key's shard has, beside the origin that its bucket follows. */
 record KnownKey(Version newest, OriginRecord origin) {
@@ -23,18 +26,22 @@ record KnownKey(Version newest, OriginRecord origin) {
         return hasTheBytesOf(listed) && newest.getModifiedMillis() == listed.getModifiedMillis();
     }
 
-    /** The origin may have been in use when this copy was made. */
-    boolean mayHaveOldTags() {
-        return newest.getCopyNote().getRequest() != origin.getRequest() && !hasOwnTags();
+    /** The origin may have been in use when this copy was made. No listing shows new tags, or the same bytes put again in that second. */
+    boolean mayHaveOldMetadata() {
+        return newest.getCopyNote().getRequest() != origin.getRequest();
     }
 
-    boolean fitsTags(String atOrigin) {
-        return hasOwnTags()
-                || newest.getUserMetadataOrDefault(MetadataRules.TAGS, "").equals(atOrigin);
+    /** But for what has been set here. */
+    boolean agree(Metadata here, Metadata atOrigin) {
+        return here.contentType().equals(atOrigin.contentType())
+                && notSetHere(here.user()).equals(notSetHere(atOrigin.user()));
     }
 
-    private boolean hasOwnTags() {
-        return newest.getCopyNote().getOwnAttributesList().contains(MetadataRules.TAGS);
+    private Map<String, String> notSetHere(Map<String, String> attributes) {
+        var rest = new HashMap<>(attributes);
+        newest.getCopyNote().getOwnAttributesList().forEach(rest::remove);
+        rest.remove(MetadataRules.TAGS, "");
+        return rest;
     }
 
     boolean lacksWhatItDisplaced(Reach reach) {

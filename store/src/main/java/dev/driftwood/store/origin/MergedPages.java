@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 final class MergedPages {
 
     private static final ObjectVersion.Place AT_ORIGIN =
-            new ObjectVersion.Place(0, 0, 0, false, false, false, Absence.NONE);
+            new ObjectVersion.Place(0, 0, 0, false, false, false, Absence.NONE, Optional.empty());
 
     /** Each holds a few megabytes at most. */
     private static final int PAGES_AT_ONCE = 8;

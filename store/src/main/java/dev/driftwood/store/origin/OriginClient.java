@@ -58,8 +58,8 @@ public interface OriginClient {
     /** Empty only if the origin has said that its bucket has no such key. */
     Optional<Download> get(OriginRecord origin, String key) throws OriginFailure;
 
-    /** As {@link MetadataRules#TAGS} has them. They change without a trace in any listing. */
-    String tagsOf(OriginRecord origin, String key) throws OriginFailure;
+    /** With the {@link MetadataRules#TAGS}, and without the bytes. It can change without a trace in any listing. */
+    Metadata metadataOf(OriginRecord origin, String key) throws OriginFailure;
 
     /** The entries that follow the request's place, {@link #BY_UTF8}, up to the key that is the page's {@code next}. Its limit is a hint. */
     Page list(OriginRecord origin, Listing.Request request, Deadline deadline) throws OriginFailure;

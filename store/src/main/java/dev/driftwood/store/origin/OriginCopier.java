@@ -263,7 +263,7 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
         private Optional<Outcome> outcomeWithoutFetching(OriginClient.Entry entry, KnownKey here) {
             if (here.isCopy()) {
                 return Optional.of(Outcome.ALREADY_COPIED)
-                        .filter(_ -> here.isSameAs(entry.asListed()) && !here.mayHaveOldTags());
+                        .filter(_ -> here.isSameAs(entry.asListed()) && !here.mayHaveOldMetadata());
             } else if (!here.lacksWhatItDisplaced(Reach.DELETES)) {
                 return Optional.of(Outcome.CHANGED_HERE);
             }

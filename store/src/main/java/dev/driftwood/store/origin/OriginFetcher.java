@@ -1,5 +1,6 @@
 package dev.driftwood.store.origin;
 
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.net.identity.NodeId;
@@ -10,7 +11,6 @@ import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.InvalidNameException;
-import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.OriginCopy;
 import dev.driftwood.store.object.OriginFailure;
@@ -202,11 +202,20 @@ final class OriginFetcher {
     private boolean isUpToDate(ObjectName name, KnownKey copy, ListedAtOrigin listed) {
         try {
             return copy.isSameAs(listed)
-                    && (!copy.mayHaveOldTags() || copy.fitsTags(origins.client().tagsOf(copy.origin(), name.key())));
+                    && (!copy.mayHaveOldMetadata()
+                            || hasTheMetadata(name, copy, origins.client().metadataOf(copy.origin(), name.key())));
         } catch (OriginFailure _) {
             // A store need not know tags. The object's own reply says whether it has any.
             return false;
         }
+    }
+
+    /** What a shard lists of a key lacks it. A copy has no id, and a plain look-up could wait for this very fetch. */
+    private boolean hasTheMetadata(ObjectName name, KnownKey copy, Metadata atOrigin) {
+        return node.store()
+                .versioning().open(name, 0, node.patience())
+                .filter(here -> here.version() == copy.newest().getNumber() && copy.agree(here.metadata(), atOrigin))
+                .isPresent();
     }
 
     private Optional<KnownKey> knownOf(ObjectName name, OriginRecord origin) {
@@ -222,8 +231,7 @@ final class OriginFetcher {
         }
         try (OriginClient.Download object = found.get()) {
             var sent = new OriginClient.Entry(name.key(), false, object.size(), object.etag(), object.modified());
-            String tags = object.metadata().user().getOrDefault(MetadataRules.TAGS, "");
-            if (earlier.filter(copy -> copy.isSameAs(sent.asListed()) && copy.fitsTags(tags))
+            if (earlier.filter(copy -> copy.isSameAs(sent.asListed()) && hasTheMetadata(name, copy, object.metadata()))
                     .isPresent()) {
                 return Outcome.ALREADY_COPIED;
             } else if (object.size() > ObjectMachine.MAX_OBJECT_BYTES) {
@@ -236,8 +244,15 @@ final class OriginFetcher {
                                             copy.newest().getNumber()))
                                     .orElse(Condition.ABSENT),
                             Map::of,
-                            Optional.of(
-                                    new Original(object.etag(), object.modified(), false, false, 0, 0, Absence.NONE)))
+                            Optional.of(new Original(
+                                    object.etag(),
+                                    object.modified(),
+                                    false,
+                                    false,
+                                    0,
+                                    0,
+                                    Absence.NONE,
+                                    Optional.empty())))
                     .as(new OriginCopy(origin, object.md5()));
             // Another copy or a write may have come first. The next comparison tells which.
             return node.store()

@@ -93,7 +93,8 @@ record LostBucketRecovery(ObjectStore store, Catalog catalog, MonotonicClock clo
                         false,
                         number,
                         0,
-                        VersionCodec.decode(name, version).place().absence())));
+                        VersionCodec.decode(name, version).place().absence(),
+                        Optional.empty())));
         try (var body = new VersionChannel(
                 store.reader(name, KeyHistory.firstNumberOf(version)),
                 version.getSize(),

@@ -23,11 +23,15 @@ record OriginCopies(ShardUpdate shard, Write write) {
     boolean isOvertaken(Optional<Version> current) {
         long origin = write.getCopiedFrom();
         return origin != 0
-                && (origin != write.getAdmittedBy().getOrigin()
+                && (!isOfTheFollowedOrigin()
                         || OriginDeletes.has(shard.table(), origin, write.getNameBytes())
                         || current.or(this::newestOfHistory)
                                 .filter(version -> !version.getIsCopy())
                                 .isPresent());
+    }
+
+    private boolean isOfTheFollowedOrigin() {
+        return write.getCopiedFrom() == write.getAdmittedBy().getOrigin() && !write.getAdmittedBy().getHadOrigin();
     }
 
     /** Whether the write is the first that the key has here, while the origin may have an object for it. */
@@ -58,7 +62,7 @@ record OriginCopies(ShardUpdate shard, Write write) {
     /** Nothing unless the write is a copy for which a place was kept. */
     Optional<WriteResult> fillPlace(KeyHead last) {
         long origin = write.getCopiedFrom();
-        return origin == 0 || origin != write.getAdmittedBy().getOrigin()
+        return origin == 0 || !isOfTheFollowedOrigin()
                 ? Optional.empty()
                 : OriginDeletes.displacedOf(shard.table(), origin, write.getNameBytes())
                         .map(place -> fill(place, last));
@@ -107,8 +111,10 @@ record OriginCopies(ShardUpdate shard, Write write) {
 
     /** Says whether the version that the write makes is a copy, and gives one what has been set here on the copy before it. */
     void mark(Version.Builder next, Optional<Version> replaced) {
-        next.setIsCopy(write.getCopiedFrom() != 0).clearCopyNote();
-        if (write.hasCopyNote()) {
+        next.setIsCopy(write.getCopiedFrom() != 0 || write.hasCopyNote()).clearCopyNote();
+        if (write.hasCopyNote() && write.getCopiedFrom() == 0) {
+            next.setCopyNote(write.getCopyNote());
+        } else if (write.hasCopyNote()) {
             Version before = replaced.orElse(Version.getDefaultInstance());
             List<String> own = before.getCopyNote().getOwnAttributesList();
             next.setCopyNote(write.getCopyNote().toBuilder().addAllOwnAttributes(own));

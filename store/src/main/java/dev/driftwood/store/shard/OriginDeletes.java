@@ -15,7 +15,7 @@ import java.util.stream.StreamSupport;
 
 /**
  * The keys that were deleted while their bucket followed an origin, or whose object there was {@link Displaced}. Unlike tombstones, these
- * rows stay for as long as it follows. A row's value is that message, if there is one, and then eight bytes of a revision.
+ * rows stay for as long as it follows, or may go on to. A row's value is that message, if there is one, and then eight bytes of a revision.
  */
 public final class OriginDeletes {
 

@@ -159,16 +159,8 @@ final class ShardScan {
         return common.isEmpty() ? Offered.PASSED : Offered.ROLLED_UP;
     }
 
-    /** A copy is compared with its origin's object by its tags too. */
     private Version asWanted(Version version) {
-        if (request.hasDeleted()) {
-            return version;
-        }
-        return request.getOrigin() != 0 && version.containsUserMetadata(MetadataRules.TAGS)
-                ? asListed(version).toBuilder()
-                        .putUserMetadata(MetadataRules.TAGS, version.getUserMetadataOrThrow(MetadataRules.TAGS))
-                        .build()
-                : asListed(version);
+        return request.hasDeleted() ? version : asListed(version);
     }
 
     private void add(Scanned.Entry entry) {

@@ -1,11 +1,13 @@
 package dev.driftwood.store.shard;
 
 import dev.driftwood.store.object.Absence;
+import dev.driftwood.store.object.CopyMark;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.wire.Version;
 import java.time.Instant;
+import java.util.Optional;
 
 /** A version as callers see it. */
 public final class VersionCodec {
@@ -29,6 +31,11 @@ public final class VersionCodec {
                         version.getHadPredecessor(),
                         new Absence(
                                 version.getAbsence().getFromMillis(),
-                                version.getAbsence().getUntilMillis())));
+                                version.getAbsence().getUntilMillis()),
+                        version.getIsCopy()
+                                ? Optional.of(new CopyMark(
+                                        version.getCopyNote().getMark(),
+                                        version.getCopyNote().getOwnAttributesList()))
+                                : Optional.empty()));
     }
 }

@@ -94,6 +94,10 @@ public final class WriteCommands {
                 .ifPresent(absence -> write.getAbsenceBuilder()
                         .setFromMillis(absence.fromMillis())
                         .setUntilMillis(orNow(absence.untilMillis(), now)));
+        request.original()
+                .flatMap(Original::copy)
+                .ifPresent(copy ->
+                        write.getCopyNoteBuilder().setMark(copy.origin()).addAllOwnAttributes(copy.ownAttributes()));
         request.copy().ifPresent(copy -> {
             write.setCopiedFrom(copy.origin().getId())
                     .setCopyNote(CopyNote.newBuilder()
