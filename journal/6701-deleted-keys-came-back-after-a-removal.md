@@ -2,7 +2,7 @@
 
 > Bug, [store](areas/store.md).
 
-An outside test of origins found it, and it was a known issue. A key was deleted, the origin was removed and followed again, and the key was back.
+It was a known issue. A key was deleted, the origin was removed and followed again, and the key was back.
 
 **Cause.** A removal ended the rows that remember deletes, and a delete after it left none.
 

@@ -116,7 +116,7 @@ final class UndeleteRun {
             return Optional.of(
                     "deletes up to " + Instant.ofEpochMilli(droppedMillis)
                             + " may no longer be kept, since they are older than"
-                            + " store.keep_deleted or than a restore, or disks were short of room. Only a backup has what they removed");
+                            + " store.keep_deleted, a restore or the upgrade from before 0.3.0, or disks were short of room. Only a backup has what they removed");
         }
         return Optional.of("objects that were deleted or replaced up to " + Instant.ofEpochMilli(uncopiedMillis)
                         + " may not have been copied from the bucket's origin before that. Only that store has them")

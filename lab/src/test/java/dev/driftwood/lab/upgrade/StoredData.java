@@ -23,6 +23,7 @@ record StoredData(StoredObjects objects, StoredFunctions functions, List<Feature
         var signer = RawUrlSigner.ownerOf(old.lab().describe());
         var functions = new StoredFunctions(api, old.release(), objects, signer);
         var features = new ArrayList<Feature>();
+        features.add(new StoredDeletes(api, old.release().isAtLeast(FormatVersion.V51)));
         if (!old.release().isV37()) {
             features.add(new StoredAttributes(api));
         }

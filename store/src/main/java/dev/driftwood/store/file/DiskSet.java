@@ -3,6 +3,7 @@ package dev.driftwood.store.file;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.store.wire.RefusedUpload;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ public final class DiskSet {
     private final Disk main;
     private final List<ExtraDisk> extra = new ArrayList<>();
     private final AtomicLong changes = new AtomicLong();
-    private final AtomicLong refusedBytes = new AtomicLong();
+    private final AtomicReference<RefusedUpload> refused = new AtomicReference<>(RefusedUpload.getDefaultInstance());
     private volatile List<Disk> inService;
 
     DiskSet(DiskFolders folders, long reserveBytes, MonotonicClock clock) throws IOException {
@@ -104,14 +106,13 @@ public final class DiskSet {
         return main.spareBytes() < 0 ? main.lackingBytes(0, wastedTableBytes) : 0;
     }
 
-    /** An upload of this size has found no room, and may be sent again. */
-    public void noteRefused(long bytes) {
-        refusedBytes.set(bytes);
+    public void noteRefused(RefusedUpload upload) {
+        refused.set(upload);
     }
 
-    /** The last such size since this was last called, or 0. */
-    public long takeRefusedBytes() {
-        return refusedBytes.getAndSet(0);
+    /** The last one since this was last called, or one of no bytes. */
+    public RefusedUpload takeRefused() {
+        return refused.getAndSet(RefusedUpload.getDefaultInstance());
     }
 
     /** Whether any disk can spare room for what is only nice to have. */

@@ -1,6 +1,5 @@
 package dev.driftwood.store.origin;
 
-import dev.driftwood.store.object.Metadata;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.net.identity.NodeId;
@@ -11,6 +10,7 @@ import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.InvalidNameException;
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.OriginCopy;
 import dev.driftwood.store.object.OriginFailure;
@@ -213,7 +213,8 @@ final class OriginFetcher {
     /** What a shard lists of a key lacks it. A copy has no id, and a plain look-up could wait for this very fetch. */
     private boolean hasTheMetadata(ObjectName name, KnownKey copy, Metadata atOrigin) {
         return node.store()
-                .versioning().open(name, 0, node.patience())
+                .versioning()
+                .open(name, 0, node.patience())
                 .filter(here -> here.version() == copy.newest().getNumber() && copy.agree(here.metadata(), atOrigin))
                 .isPresent();
     }

@@ -1,6 +1,5 @@
 package dev.driftwood.store.peer;
 
-import com.google.protobuf.UInt64Value;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.CallFailed;
@@ -23,6 +22,7 @@ import dev.driftwood.store.wire.FileReply;
 import dev.driftwood.store.wire.FileReply.Status;
 import dev.driftwood.store.wire.PullRange;
 import dev.driftwood.store.wire.PushChunk;
+import dev.driftwood.store.wire.RefusedUpload;
 import dev.driftwood.store.wire.SealFile;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
@@ -48,8 +48,8 @@ public final class FileService {
             Rpc.of("file.seal", TrafficClass.BULK, SealFile.parser(), FileReply.parser());
     public static final Rpc<Ticket, DiskProgress> PROGRESS =
             Rpc.of("file.progress", TrafficClass.CONTROL, Ticket.parser(), DiskProgress.parser());
-    public static final Rpc<UInt64Value, FileReply> MAKE_ROOM =
-            Rpc.of("file.make-room", TrafficClass.CONTROL, UInt64Value.parser(), FileReply.parser());
+    public static final Rpc<RefusedUpload, FileReply> MAKE_ROOM =
+            Rpc.of("file.make-room", TrafficClass.CONTROL, RefusedUpload.parser(), FileReply.parser());
     static final Rpc<StoredFile, FileReply> SEEK =
             Rpc.of("file.seek", TrafficClass.BULK, StoredFile.parser(), FileReply.parser());
     static final Rpc<PullRange, FileReply> PULL =
@@ -93,8 +93,8 @@ public final class FileService {
                 (ticket, _) -> DiskProgress.newBuilder()
                         .setSteps(blobStore.progressTowards(ticket))
                         .build());
-        transport.serve(MAKE_ROOM, (size, _) -> {
-            blobStore.disks().noteRefused(size.getValue());
+        transport.serve(MAKE_ROOM, (upload, _) -> {
+            blobStore.disks().noteRefused(upload);
             return reply(Status.DONE);
         });
         transport.serve(SEEK, (file, _) -> seek(file));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.base.LastResult;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
@@ -92,6 +93,11 @@ public final class ShardClient {
 
     public boolean areKnown() {
         return maps.current().isFounded();
+    }
+
+    /** An upgrade that stops the cluster leaves its map's format as it was. */
+    public boolean wereFoundedByV47OrEarlier() {
+        return areKnown() && maps.current().format() <= FormatVersion.V47.number();
     }
 
     /** Whether this node's map has that node draining, and in no group any more. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.DeleteExpiry;
 import dev.driftwood.store.wire.DeletedAfter;
+import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.Optional;
@@ -67,6 +68,14 @@ record KeptDeletes(TableView table, ByteString name) {
                             .setDroppedDeleteMillis(
                                     Math.max(shard.state().getDroppedDeleteMillis(), expiry.getDeletedMillis()));
                 });
+    }
+
+    /** A kept delete that has gone is later than all that were never kept. */
+    static void noteUnkeptUntil(ShardState.Builder state, long millis) {
+        if (!state.getKnowsOfUnkeptDeletes() && state.getDroppedDeleteMillis() == 0) {
+            state.setDroppedDeleteMillis(millis);
+        }
+        state.setKnowsOfUnkeptDeletes(true);
     }
 
     static boolean hasLostBytes(TableView table, long serial, Set<Ticket> lostFiles) {

@@ -130,6 +130,10 @@ public final class ObjectMachine implements ReplicatedMachine, ObjectWritingMach
                 KeptDeletes.dropEarly(shard, command.getDropKeptDelete());
                 yield Applied.newBuilder();
             }
+            case KEPT_NO_DELETES_UNTIL -> {
+                KeptDeletes.noteUnkeptUntil(state, command.getKeptNoDeletesUntil());
+                yield Applied.newBuilder();
+            }
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART ->

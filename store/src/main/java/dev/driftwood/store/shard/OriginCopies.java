@@ -31,7 +31,8 @@ record OriginCopies(ShardUpdate shard, Write write) {
     }
 
     private boolean isOfTheFollowedOrigin() {
-        return write.getCopiedFrom() == write.getAdmittedBy().getOrigin() && !write.getAdmittedBy().getHadOrigin();
+        return write.getCopiedFrom() == write.getAdmittedBy().getOrigin()
+                && !write.getAdmittedBy().getHadOrigin();
     }
 
     /** Whether the write is the first that the key has here, while the origin may have an object for it. */

@@ -8,7 +8,6 @@ import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.RoundName;
 import dev.driftwood.store.wire.Scan;

@@ -49,7 +49,7 @@ public final class ShardView {
     public record Kept(String name, Version version, boolean isHead, boolean isDeleted) {}
 
     /** @param bytes what dropping it would free */
-    public record KeptDelete(long serial, long deletedMillis, long bytes) {}
+    public record KeptDelete(long serial, String name, long deletedMillis, long bytes) {}
 
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
     public ShardView(TableView table, HashRange range, RecoveryEpoch era) {
@@ -244,6 +244,7 @@ public final class ShardView {
                             == 1;
             kept.add(new KeptDelete(
                     RowKeys.lastNumber(row.key()),
+                    expiry.getName(),
                     expiry.getDeletedMillis(),
                     isOnlyReader ? KeptDeletes.bytesOf(expiry) : 0));
         }

@@ -12,6 +12,7 @@ import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.shard.ShardView.KeptDelete;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.RefusedUpload;
 import dev.driftwood.store.wire.ShardState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,10 +20,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * then dropped, and then its files are collected or its rows compacted. The deletes are listed before the collector's pass and the disks are measured after it,
  * so one that moves on meanwhile is counted at least once.
  *
- * <p>An upload that was refused counts as if it had been stored, unless even all the kept deletes would not make room for it.
+ * <p>An upload that was refused counts as if it had been stored, but only against the deletes of its own bucket, and not if even
+ * those would not make room for it. A shard releases in order, so the first delete of another bucket ends that.
  */
 final class KeptDeleteRelease {
     private static final Logger log = LoggerFactory.getLogger(KeptDeleteRelease.class);
@@ -54,7 +58,7 @@ final class KeptDeleteRelease {
     /** A large file that is being deleted takes room for a moment and is in no folder. So a lack must show after two passes in a row. */
     private long lackedBytes;
 
-    private long uploadBytes;
+    private RefusedUpload upload = RefusedUpload.getDefaultInstance();
     private long lackedWithUpload;
 
     /** See {@link DiskSet#lackingBytes}. */
@@ -62,7 +66,7 @@ final class KeptDeleteRelease {
         long bytes(long comingFileBytes, long wastedTableBytes);
     }
 
-    private record Candidate(ShardId shard, KeptDelete delete) {}
+    private record Candidate(ShardId shard, long serial, long bytes, boolean isOfTheUpload) {}
 
     private record Queue(ShardId shard, long releasedThrough, Deque<KeptDelete> page) {}
 
@@ -91,14 +95,17 @@ final class KeptDeleteRelease {
                     .flatMap(queue -> queue)
                     .ifPresent(queues::add);
         }
-        for (long bytes = 0; !queues.isEmpty(); ) {
+        for (long bytes = 0, ownBytes = 0; !queues.isEmpty(); ) {
             Queue queue = queues.remove();
             KeptDelete next = queue.page().removeFirst();
+            boolean isOwn = next.name().startsWith(upload.getBucket() + "/");
             if (next.serial() <= queue.releasedThrough()) {
                 releasedBytes += next.bytes();
-            } else if (bytes < lackedWithUpload && oldestFirst.size() < MOST_CANDIDATES) {
+            } else if ((bytes < lackedBytes || (isOwn && ownBytes < lackedWithUpload))
+                    && oldestFirst.size() < MOST_CANDIDATES) {
                 bytes += next.bytes();
-                oldestFirst.add(new Candidate(queue.shard(), next));
+                ownBytes += isOwn ? next.bytes() : 0;
+                oldestFirst.add(new Candidate(queue.shard(), next.serial(), next.bytes(), isOwn));
             } else {
                 continue;
             }
@@ -121,31 +128,49 @@ final class KeptDeleteRelease {
 
     /**
      * @param unnamedBytes of the files that no version names, and that the pass could not yet delete
-     * @param refusedBytes the size of an upload that has been refused since the last pass, or 0
+     * @param refused an upload that has been refused since the last pass, or one of no bytes
      */
-    void afterPass(long unnamedBytes, long refusedBytes) {
+    void afterPass(long unnamedBytes, RefusedUpload refused) {
         long wasted = wastedTableBytes();
         LongUnaryOperator lackWith = coming -> lack.bytes(coming, wasted) - unnamedBytes;
         long lacking = lackWith.applyAsLong(0);
-        long wanted = Math.min(lackWith.applyAsLong(uploadBytes), lackedWithUpload) - releasedBytes;
-        if (wanted
-                > oldestFirst.stream().mapToLong(next -> next.delete().bytes()).sum()) {
-            wanted = Math.min(lacking, lackedBytes) - releasedBytes;
+        long measured = Math.min(lacking, lackedBytes) - releasedBytes;
+        long wanted = Math.min(lackWith.applyAsLong(upload.getBytes()), lackedWithUpload) - releasedBytes;
+        List<Candidate> chosen = choose(measured, wanted);
+        if (bytesOf(chosen) < wanted) {
+            chosen = choose(measured, measured);
         }
         lackedBytes = lacking;
-        uploadBytes = refusedBytes;
-        lackedWithUpload = lackWith.applyAsLong(refusedBytes);
-        if (wanted > 0 && !oldestFirst.isEmpty()) {
-            log.warn("The disks lack {} bytes, so the oldest deletes can soon no longer be undone", wanted);
+        upload = refused;
+        lackedWithUpload = lackWith.applyAsLong(refused.getBytes());
+        oldestFirst.clear();
+        if (!chosen.isEmpty()) {
+            log.warn("The disks lack {} bytes, so the oldest deletes can soon no longer be undone", bytesOf(chosen));
         }
         Map<ShardId, Long> through = new HashMap<>();
-        for (int i = 0; i < oldestFirst.size() && wanted > 0; i++) {
-            Candidate next = oldestFirst.get(i);
-            through.put(next.shard(), next.delete().serial());
-            wanted -= next.delete().bytes();
-        }
-        oldestFirst.clear();
+        chosen.forEach(next -> through.put(next.shard(), next.serial()));
         through.forEach(this::release);
+    }
+
+    /** The oldest of any bucket for what the disks lack, and then those of the upload's. */
+    private List<Candidate> choose(long measuredBytes, long wantedBytes) {
+        List<Candidate> chosen = new ArrayList<>();
+        Set<ShardId> ended = new HashSet<>();
+        long bytes = 0;
+        for (Candidate next : oldestFirst) {
+            if (bytes < measuredBytes
+                    || (bytes < wantedBytes && next.isOfTheUpload() && !ended.contains(next.shard()))) {
+                chosen.add(next);
+                bytes += next.bytes();
+            } else {
+                ended.add(next.shard());
+            }
+        }
+        return chosen;
+    }
+
+    private static long bytesOf(List<Candidate> some) {
+        return some.stream().mapToLong(Candidate::bytes).sum();
     }
 
     /** A table keeps its dropped rows until they are worth a rewrite, which may be days away. */

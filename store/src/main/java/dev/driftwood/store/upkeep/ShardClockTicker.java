@@ -15,6 +15,7 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
 import dev.driftwood.store.wire.Ticket;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
     private final ShardId shard;
     private final Supplier<Set<Ticket>> lostFiles;
     private final Duration period;
+    private final long watchedSinceMillis = InstantSource.system().millis();
     private long reading = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
@@ -60,7 +62,20 @@ final class ShardClockTicker implements PeriodicTask.Round {
         Optional<ShardState> state = shards.readHere(shard, (view, _) -> view.state());
         if (state.isPresent()) {
             reportRoom(state.get());
+            noteUnkeptDeletes(state.get());
             tickIfDue(state.get());
+        }
+    }
+
+    /** No shard remembers when it was upgraded, but that was before this process began to watch it. */
+    private void noteUnkeptDeletes(ShardState state) throws NotApplied, OutcomeUnknown {
+        if (!state.getKnowsOfUnkeptDeletes() && shards.wereFoundedByV47OrEarlier() && shards.isLedHere(shard)) {
+            shards.propose(
+                    shard,
+                    Command.newBuilder()
+                            .setKeptNoDeletesUntil(watchedSinceMillis)
+                            .build(),
+                    Deadline.after(PROPOSAL_PATIENCE));
         }
     }
 

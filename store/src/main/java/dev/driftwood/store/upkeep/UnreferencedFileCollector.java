@@ -94,7 +94,7 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
         });
         node.custody().doubtOnly(absent.keySet());
         long measured = System.nanoTime();
-        keptDeletes.afterPass(unnamedBytes, node.shelf().disks().takeRefusedBytes());
+        keptDeletes.afterPass(unnamedBytes, node.shelf().disks().takeRefused());
         waitingNanos += System.nanoTime() - measured;
         rest(start);
     }

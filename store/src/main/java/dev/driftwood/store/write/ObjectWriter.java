@@ -169,7 +169,7 @@ public final class ObjectWriter {
     }
 
     public void askForRoom(ObjectName name, long bytes) {
-        uploads.askForRoom(name.hash(), bytes);
+        uploads.askForRoom(name, bytes);
     }
 
     private WriteResult putInline(PutRequest request, ByteString bytes, Pass pass, ProgressDeadline patience) {

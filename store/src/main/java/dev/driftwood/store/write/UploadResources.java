@@ -1,15 +1,15 @@
 package dev.driftwood.store.write;
 
-import com.google.protobuf.UInt64Value;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.DeletionFence;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.RefusedUpload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -67,11 +67,14 @@ public final class UploadResources {
     }
 
     /** An upload takes room here too, while it passes. */
-    void askForRoom(KeyHash key, long bytes) {
-        shelf.disks().noteRefused(bytes);
-        for (NodeId holder : shards.votersFor(key)) {
-            var _ = transport.callAsync(
-                    holder, FileService.MAKE_ROOM, UInt64Value.of(bytes), Deadline.after(STRAGGLER_GRACE));
+    void askForRoom(ObjectName name, long bytes) {
+        RefusedUpload upload = RefusedUpload.newBuilder()
+                .setBucket(name.bucket())
+                .setBytes(bytes)
+                .build();
+        shelf.disks().noteRefused(upload);
+        for (NodeId holder : shards.votersFor(name.hash())) {
+            var _ = transport.callAsync(holder, FileService.MAKE_ROOM, upload, Deadline.after(STRAGGLER_GRACE));
         }
     }
 

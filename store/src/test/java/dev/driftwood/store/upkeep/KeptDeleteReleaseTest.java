@@ -12,6 +12,7 @@ import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.RefusedUpload;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
@@ -66,10 +67,27 @@ class KeptDeleteReleaseTest {
         assertThat(releasedAfterPasses((long) size * OBJECT_BYTES)).isEqualTo(released);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 0", "-2, 2"})
+    void aRefusedUploadCostsNoDeleteOfAnotherBucket(int spare, int released) {
+        spareBytes = (long) spare * OBJECT_BYTES;
+
+        assertThat(releasedAfterPasses("bo", 9L * OBJECT_BYTES)).isEqualTo(released);
+    }
+
     private long releasedAfterPasses(long bytesRefusedBeforeEach) {
+        return releasedAfterPasses("box", bytesRefusedBeforeEach);
+    }
+
+    private long releasedAfterPasses(String bucket, long bytesRefusedBeforeEach) {
         for (int pass = 0; pass < 5; pass++) {
             release.beforePass();
-            release.afterPass(0, bytesRefusedBeforeEach);
+            release.afterPass(
+                    0,
+                    RefusedUpload.newBuilder()
+                            .setBucket(bucket)
+                            .setBytes(bytesRefusedBeforeEach)
+                            .build());
         }
         return shards.readHere(SHARD, (view, _) -> view.state().getDeletesReleased())
                 .orElseThrow();
