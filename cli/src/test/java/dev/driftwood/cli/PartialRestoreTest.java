@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.HexFormat;
+import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
@@ -194,6 +198,35 @@ class PartialRestoreTest {
         assertThat(source.send("POST", target, BodyPublishers.ofString(body)).status())
                 .isEqualTo(412);
         assertThat(source.get("plain/late").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aSendOfAFunctionThatOutlastsTheRestoreUndoesNoLaterDelete() {
+        byte[] module = Folders.readBytes(Checkout.root().resolve("build/functions/append.wasm"));
+        JsonNode entry = source.send("GET", "/v1/backup/catalog").json().path("entries").valueStream()
+                .filter(each -> each.path("name").asText().equals("append"))
+                .findFirst()
+                .orElseThrow();
+        // A section of 32 MiB that is named .debug_info. No socket holds so much, so the node is reading it by its end.
+        byte[] padding = Arrays.copyOf(HexFormat.of().parseHex("00808080100b2e64656275675f696e666f"), 5 + (32 << 20));
+
+        try (var fresh = new Terminal()) {
+            NodeClient target = start(fresh);
+            Iterable<byte[]> body = () -> Stream.<Supplier<byte[]>>of(
+                            () -> (Json.compact(entry) + "\n").getBytes(UTF_8), () -> module, () -> padding, () -> {
+                                target.deploy("append", module).orThrow();
+                                target.send("POST", "/v1/backup/end").orThrow();
+                                target.send("DELETE", "/v1/functions/append").orThrow();
+                                return new byte[] {0, 2, 1, 'x'};
+                            })
+                    .map(Supplier::get)
+                    .iterator();
+            Response reply = target.withTimeout(Duration.ofMinutes(2))
+                    .send("POST", "/v1/backup/catalog?backup=b", BodyPublishers.ofByteArrays(body));
+
+            assertThat(reply.text()).contains("restored already");
+            assertThat(target.send("GET", "/v1/functions/append").status()).isEqualTo(404);
+        }
     }
 
     @Test

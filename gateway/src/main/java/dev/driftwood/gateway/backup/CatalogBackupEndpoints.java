@@ -1,5 +1,9 @@
 package dev.driftwood.gateway.backup;
 
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.catalog.CatalogTransaction;
+import dev.driftwood.store.catalog.CatalogGuard;
+import java.io.InputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -140,8 +144,17 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
 
     static void requireNotRestored(CatalogSnapshot catalog) throws RequestFailure {
         if (!catalog.list(ENDED_RESTORES).isEmpty()) {
-            throw ErrorCode.INVALID_REQUEST.because("This cluster has been restored already. Restore into a new one.");
+            throw restoredAlready();
         }
+    }
+
+    private static RequestFailure restoredAlready() {
+        return ErrorCode.INVALID_REQUEST.because("This cluster has been restored already. Restore into a new one.");
+    }
+
+    /** A send that its client has given up on may go on at any time, and would undo what has been changed since the end. */
+    private static boolean hasNotEnded(CatalogTransaction transaction) {
+        return transaction.get(ENDED_RESTORES, LAST).isEmpty();
     }
 
     /** A restore only adds, so it would leave another backup's objects and delete markers in force. */
@@ -168,23 +181,22 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
         try {
             ByteString value = ByteString.copyFrom(Base64.getDecoder().decode(entry.value()));
             switch (entry.section()) {
-                case BUCKETS ->
-                    hasItsObjects = restoreBucket(
-                            entry.name(),
-                            backup,
-                            BucketRecord.parseFrom(value),
-                            call.request().target().has("begin"));
+                case BUCKETS -> {
+                    BucketRecord saved = BucketRecord.parseFrom(value);
+                    boolean isBeginning = call.request().target().has("begin");
+                    hasItsObjects = CatalogGuard.whileHolds(CatalogBackupEndpoints::hasNotEnded, () -> restoreBucket(entry.name(), backup, saved, isBeginning));
+                }
                 case FUNCTIONS -> {
                     if (entry.module().isEmpty()) {
-                        functions.restoreSettings(entry.name(), value, Api.deadline());
+                        var _ = CatalogGuard.whileHolds(CatalogBackupEndpoints::hasNotEnded, () -> functions.restoreSettings(entry.name(), value, Api.deadline()));
                     } else {
-                        functions
-                                .beginRestore(value, call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES))
-                                .complete(_ -> {});
+                        deploy(functions.beginRestore(value, call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES)));
                     }
                 }
                 default -> restorePlain(entry, Empty.parseFrom(value));
             }
+        } catch (CatalogGuard.NoLongerHolds _) {
+            throw restoredAlready();
         } catch (InvalidProtocolBufferException
                 | InvalidModuleException
                 | GrantsExceededException
@@ -201,6 +213,17 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                         "works",
                         !entry.section().equals(KEYS)
                                 || keys.permissionsOf(entry.name()).isPresent()));
+    }
+
+    /** It has its number, so it gives way to every deployment and deletion that begins after this check. */
+    private void deploy(Deployment numbered) throws RequestFailure, Deployment.Overtaken, InvalidModuleException {
+        try {
+            requireNotRestored(store.catalog().latest(Api.transferDeadline()));
+        } catch (RequestFailure | StoreException failure) {
+            numbered.end();
+            throw failure;
+        }
+        numbered.complete(_ -> {});
     }
 
     private Response end() {
@@ -279,8 +302,7 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                                 .get(section, entry.name())
                                 .map(present -> present.value().equals(value))
                                 .orElseGet(() ->
-                                        transaction.get(ENDED_RESTORES, LAST).isEmpty()
-                                                && transaction.put(section, entry.name(), value) > 0));
+                                        hasNotEnded(transaction) && transaction.put(section, entry.name(), value) > 0));
         if (!isRestored) {
             throw ErrorCode.PRECONDITION_FAILED.because("This cluster has "
                     + (entry.section().equals(TRIGGERS) ? "triggers or jobs" : entry.section() + "/" + entry.name())

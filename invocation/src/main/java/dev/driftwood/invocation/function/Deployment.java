@@ -96,8 +96,13 @@ public final class Deployment {
         try {
             return buildAndTakeOver(progress);
         } finally {
-            PendingFirstDeployments.end(services.catalog(), name(), draft.getVersion(), deadline.clock());
+            end();
         }
+    }
+
+    /** For one that will not be completed. */
+    public void end() {
+        PendingFirstDeployments.end(services.catalog(), name(), draft.getVersion(), deadline.clock());
     }
 
     private FunctionVersion buildAndTakeOver(Consumer<DeploymentStage> progress)

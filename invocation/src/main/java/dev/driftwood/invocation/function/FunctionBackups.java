@@ -59,9 +59,9 @@ public final class FunctionBackups {
     }
 
     /** For a function whose module the backup lacks. Its next deployment would otherwise get every grant, or those of a namesake. */
-    public void restoreSettings(String name, ByteString saved, Deadline deadline) throws IOException {
+    public long restoreSettings(String name, ByteString saved, Deadline deadline) throws IOException {
         FunctionRecord record = FunctionRecord.parseFrom(saved);
-        var _ = services.catalog().change(deadline, transaction -> {
+        return services.catalog().change(deadline, transaction -> {
             long version = FunctionCatalog.nextVersion(transaction);
             FunctionCatalog.point(
                     transaction,

@@ -158,6 +158,7 @@ public final class Catalog {
         try {
             do {
                 CatalogTransaction transaction = begin(deadline);
+                CatalogGuard.check(transaction);
                 R result = body.apply(transaction);
                 if (mayHaveCommitted && isRefusal.test(result)) {
                     throw new StoreException.OutcomeUnknown(

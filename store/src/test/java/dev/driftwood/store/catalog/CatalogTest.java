@@ -124,6 +124,28 @@ class CatalogTest {
     }
 
     @Test
+    void guardedWorkChangesNothingOnceItsConditionHasEndedEvenDuringItsTransaction() {
+        var late = new Node();
+        var rival = new Node();
+        var isFirstTry = new AtomicBoolean(true);
+
+        assertThatThrownBy(() -> CatalogGuard.whileHolds(
+                        transaction -> transaction.get(NUMBERS, "ended").isEmpty(), () -> {
+                            late.put("before", 1);
+                            return late.catalog.change(patiently(), transaction -> {
+                                if (isFirstTry.getAndSet(false)) {
+                                    rival.put("ended", 1);
+                                }
+                                return transaction.put(NUMBERS, "after", Int64Value.of(1));
+                            });
+                        }))
+                .isInstanceOf(CatalogGuard.NoLongerHolds.class);
+
+        assertThat(rival.get("before", patiently())).isPresent();
+        assertThat(rival.get("after", patiently())).isEmpty();
+    }
+
+    @Test
     void whileItsLeaseLastsANodeAnswersFromMemoryButFindsANewNameAtOnce() {
         Node writer = new Node();
         Node reader = new Node();
