@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.HexFormat;
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
@@ -24,10 +20,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -203,7 +203,10 @@ class PartialRestoreTest {
     @Test
     void aSendOfAFunctionThatOutlastsTheRestoreUndoesNoLaterDelete() {
         byte[] module = Folders.readBytes(Checkout.root().resolve("build/functions/append.wasm"));
-        JsonNode entry = source.send("GET", "/v1/backup/catalog").json().path("entries").valueStream()
+        JsonNode entry = source.send("GET", "/v1/backup/catalog")
+                .json()
+                .path("entries")
+                .valueStream()
                 .filter(each -> each.path("name").asText().equals("append"))
                 .findFirst()
                 .orElseThrow();

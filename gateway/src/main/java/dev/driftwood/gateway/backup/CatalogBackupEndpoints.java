@@ -1,9 +1,5 @@
 package dev.driftwood.gateway.backup;
 
-import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.catalog.CatalogTransaction;
-import dev.driftwood.store.catalog.CatalogGuard;
-import java.io.InputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -26,9 +22,12 @@ import dev.driftwood.store.BucketOrigins;
 import dev.driftwood.store.BucketSettings;
 import dev.driftwood.store.BucketVersioning;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.catalog.CatalogGuard;
 import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.LifecycleRules;
@@ -184,11 +183,15 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                 case BUCKETS -> {
                     BucketRecord saved = BucketRecord.parseFrom(value);
                     boolean isBeginning = call.request().target().has("begin");
-                    hasItsObjects = CatalogGuard.whileHolds(CatalogBackupEndpoints::hasNotEnded, () -> restoreBucket(entry.name(), backup, saved, isBeginning));
+                    hasItsObjects = CatalogGuard.whileHolds(
+                            CatalogBackupEndpoints::hasNotEnded,
+                            () -> restoreBucket(entry.name(), backup, saved, isBeginning));
                 }
                 case FUNCTIONS -> {
                     if (entry.module().isEmpty()) {
-                        var _ = CatalogGuard.whileHolds(CatalogBackupEndpoints::hasNotEnded, () -> functions.restoreSettings(entry.name(), value, Api.deadline()));
+                        var _ = CatalogGuard.whileHolds(
+                                CatalogBackupEndpoints::hasNotEnded,
+                                () -> functions.restoreSettings(entry.name(), value, Api.deadline()));
                     } else {
                         deploy(functions.beginRestore(value, call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES)));
                     }
