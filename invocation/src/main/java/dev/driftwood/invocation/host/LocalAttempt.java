@@ -3,6 +3,7 @@ package dev.driftwood.invocation.host;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.tracing.PhaseTimes.Phase;
 import dev.driftwood.invocation.wire.Progress;
 import java.util.Optional;
 
@@ -24,12 +25,16 @@ record LocalAttempt(Attempt attempt, GuestMemoryLease lodger) {
                 ? (double) Math.max(1, inTurn) / (double) lasted
                 : workers.cpuShare();
         double computing = (double) (used - journey.leg().cpuBeforeNanos()) / share;
+        long lost = Math.max(0, journey.nanosOnLeg() - (long) computing);
+        if (attempt.times().current() == Phase.QUEUE) {
+            lost = Math.min(lost, workers.waitFor(false).toNanos());
+        }
         return Progress.newBuilder()
                 .setState(turn.isPresent() ? Progress.State.COMPUTES : stateWithoutACore())
                 .setCpuUsedNanos(used)
                 .setCpuLeftNanos(journey.forecastAfter(inTurn).cpuNanos())
                 .setCpuShare((float) share)
-                .setLostNanos(Math.max(0, journey.nanosOnLeg() - (long) computing))
+                .setLostNanos(lost)
                 .build();
     }
 

@@ -219,7 +219,7 @@ public final class AttemptTrace {
 
     /** A function moves at most once on a leg, so it never bounces without progress. Nor is any node asked twice. */
     public boolean mayGoTo(NodeId other) {
-        return mayMove() && !refusers.contains(other) && !avoided.contains(other);
+        return mayMove() && !refusers.contains(other) && !avoids(other);
     }
 
     /** Says that other invocations wait to share what it computes. */
@@ -242,6 +242,10 @@ public final class AttemptTrace {
     /** For a hedge, which should not follow its rival. It holds until the attempt moves. Call it before the attempt runs. */
     public void avoid(NodeId other) {
         avoided.add(other);
+    }
+
+    boolean avoids(NodeId node) {
+        return avoided.contains(node);
     }
 
     public void refusedBy(NodeId other) {

@@ -92,7 +92,9 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
     /** In a saturated cluster every leg waits, and few that have their bytes would move even if they weighed nothing. */
     private boolean isDearHere(
             Effect.Read read, AttemptTrace attemptTrace, PlacementCostModel placementCostModel, Offer here) {
-        if (!here.quote().getHasBytes()) {
+        if (attemptTrace.avoids(here.from().node())) {
+            return true;
+        } else if (!here.quote().getHasBytes()) {
             return placementCostModel.run(here) > 0;
         }
         return placementCostModel.run(here) > (placementCostModel.leg().isShort() ? SHORT_LEGS_PATIENCE_NANOS : 0)
@@ -126,7 +128,8 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
 
         Offer cheapest() {
             offers.addAll(market.recall(candidates()));
-            return Collections.min(offers, Comparator.comparingDouble(this::cost));
+            Comparator<Offer> avoidedLast = Comparator.comparing(offer -> attemptTrace.avoids(offer.from().node()));
+            return Collections.min(offers, avoidedLast.thenComparingDouble(this::cost));
         }
 
         /** An object that no other node could keep has no deputies. */

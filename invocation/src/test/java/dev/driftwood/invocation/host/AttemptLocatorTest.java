@@ -105,6 +105,9 @@ class AttemptLocatorTest {
         assertThat(find().progress().getState()).isEqualTo(Progress.State.WAITS);
         assertThat(find().progress().getLostNanos()).isEqualTo(400_000_000);
 
+        attempt.times().enter(Phase.QUEUE);
+        assertThat(find().progress().getLostNanos()).as("its queue has emptied").isZero();
+
         var duringTurn = new CompletableFuture<Progress>();
         var _ = second.pool.run(attempt, () -> {
             duringTurn.complete(find().progress());

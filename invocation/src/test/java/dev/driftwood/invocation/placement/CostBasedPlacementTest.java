@@ -157,6 +157,16 @@ class CostBasedPlacementTest {
     }
 
     @Test
+    void norDoesItStayBesideARivalThatIsStuckAtItsGateway() {
+        isHolder = true;
+        var heap = new Heap(64 * KIB, Duration.ZERO);
+        AttemptTrace hedge = journeyAt(heap, PHOTO);
+        hedge.avoid(SELF);
+
+        assertThat(placement.choose(PHOTO, heap, hedge)).isEqualTo(new PlacementDecision.At(HOLDER));
+    }
+
+    @Test
     void aFunctionThatIsKnownToReadLittleOfALargeObjectStays() {
         for (long size : List.of(60 * MIB, 10 * MIB, 30 * MIB)) {
             ExecutionLeg leg = ExecutionLeg.after(new Effect.Read("clips/any", 1, 0, 64 * KIB, size), 0, 0);
