@@ -128,7 +128,8 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
 
         Offer cheapest() {
             offers.addAll(market.recall(candidates()));
-            Comparator<Offer> avoidedLast = Comparator.comparing(offer -> attemptTrace.avoids(offer.from().node()));
+            Comparator<Offer> avoidedLast = Comparator.comparing(
+                    offer -> attemptTrace.avoids(offer.from().node()));
             return Collections.min(offers, avoidedLast.thenComparingDouble(this::cost));
         }
 

@@ -108,7 +108,7 @@ public final class RecentQuotes {
     public synchronized void noteWait(NodeId node, Duration wait, long atNanos) {
         Peer peer = peerOf(node);
         if (atNanos - peer.heardAt > 0) {
-            peer.waitMicros = (double) (wait.toNanos() / 1000);
+            peer.waitMicros = (double) wait.toNanos() / 1000;
             peer.heardAt = atNanos;
         }
     }
@@ -131,7 +131,7 @@ public final class RecentQuotes {
         double weight =
                 Math.exp((double) (peer.heardAt - now) / ((double) MEAN_LIFE.toNanos() + 1000 * peer.waitMicros));
         long silence = peer.owesAnswer && peer.askedAt - peer.heardAt >= 0 ? now - peer.askedAt : 0;
-        return weight * peer.waitMicros + (1 - weight) * peer.usualWaitMicros + (double) (silence / 1000);
+        return weight * peer.waitMicros + (1 - weight) * peer.usualWaitMicros + (double) silence / 1000;
     }
 
     /** The few nodes that have quoted last. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 
 /** Forty objects for each node of a {@link ModelledCluster}, asked for by Zipf 0.9, whose jobs cost what the mix of phones' do. */
@@ -58,7 +59,7 @@ final class ModelledMix {
     }
 
     Stored named(String key) {
-        return byKey.get(key);
+        return Objects.requireNonNull(byKey.get(key));
     }
 
     double meanCpu() {

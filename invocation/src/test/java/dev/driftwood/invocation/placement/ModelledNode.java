@@ -167,7 +167,9 @@ final class ModelledNode {
                 .setCpuUsedNanos((long) (1e6 * used))
                 .setCpuLeftNanos((long) (1e6 * (expectedLeft(run) + used / 8)))
                 .setCpuShare((float) (computes ? share : measuredShare))
-                .setLostNanos(Math.min((long) (1e6 * (cluster.now - run.arrivedAt)), waiting.contains(run) ? backlog().toNanos() : Long.MAX_VALUE))
+                .setLostNanos(Math.min(
+                        (long) (1e6 * (cluster.now - run.arrivedAt)),
+                        waiting.contains(run) ? backlog().toNanos() : Long.MAX_VALUE))
                 .build();
     }
 }
