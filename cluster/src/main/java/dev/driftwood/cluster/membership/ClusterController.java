@@ -105,6 +105,7 @@ final class ClusterController implements AutoCloseable {
                     .addAllShortOfRoom(names(attendance.shunned().shortOfRoom()))
                     .addAllStalled(names(attendance.shunned().stalled()))
                     .addAllLackingFiles(names(failureDetector.lackingFiles()))
+                    .addAllLackingLeaders(names(failureDetector.lackingLeaders()))
                     .putAllLostFiles(failureDetector.lostFiles().entrySet().stream()
                             .collect(Collectors.toMap(each -> each.getKey().toString(), Map.Entry::getValue)))
                     .setConclusive(failureDetector.isConclusive())

@@ -66,6 +66,7 @@ public record ClusterStatus(
             Set<NodeId> behind,
             PlacementExclusions placementExclusions,
             MissingFileCounts files,
+            LeaderlessGroups leaderless,
             boolean isRollCallConclusive) {
         Predicate<NodeId> votes = node -> (!suspects.contains(node) || isStarved.test(node))
                 && !waiting.containsKey(node)
@@ -90,7 +91,7 @@ public record ClusterStatus(
                 map.isFounded() ? map.shards().size() : 0,
                 moving,
                 degraded,
-                Availability.of(map, votes, absent.negate()),
+                Availability.of(map, votes, absent.negate(), leaderless),
                 map.holders(GroupId.MAP).stream().map(NodeId::name).toList(),
                 map.members().stream()
                         .map(member -> describe(

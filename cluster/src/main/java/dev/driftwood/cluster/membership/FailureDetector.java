@@ -92,6 +92,10 @@ final class FailureDetector {
         return lackingFiles;
     }
 
+    Set<NodeId> lackingLeaders() {
+        return lackingLeaders;
+    }
+
     Map<NodeId, Integer> lostFiles() {
         return lostFiles;
     }

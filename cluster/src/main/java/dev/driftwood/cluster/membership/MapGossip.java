@@ -12,6 +12,7 @@ import dev.driftwood.net.transport.RpcCaller;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.ReplicaHealthReport;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
@@ -131,6 +132,16 @@ final class MapGossip implements AutoCloseable {
                 .setSavesNothing(transport.ownDisk().savesNothing() && !own.isShortOfRoom())
                 .setSlowDisk(transport.ownDisk().isSlow())
                 .setWaiting(isWaitingForWitnesses.getAsBoolean());
+        transport
+                .stateOf(transport.self())
+                .report()
+                .getReplicas()
+                .getLeaderlessMillisMap()
+                .forEach((group, millis) -> {
+                    if (millis >= ShardCircuitBreaker.OUTAGE.toMillis()) {
+                        reply.addLeaderlessGroups(group);
+                    }
+                });
         if (theirs.getEpoch() > map.epoch()) {
             fetchSoon(caller.address());
         } else if (theirs.getEpoch() < map.epoch()) {

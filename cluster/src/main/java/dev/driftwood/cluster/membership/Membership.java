@@ -8,6 +8,7 @@ import dev.driftwood.cluster.balance.SplitPolicy;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.MapCommand;
+import dev.driftwood.cluster.membership.wire.SyncReply;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
@@ -31,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -183,9 +185,16 @@ public final class Membership implements AutoCloseable {
         Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
         var placementExclusions =
                 new PlacementExclusions(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
-        List<Member> emptied = MissingFileCounts.emptiedIn(map).stream()
-                .filter(member -> !suspects.contains(member.id()))
-                .toList();
+        Set<Member> emptied = Set.copyOf(MissingFileCounts.emptiedIn(map));
+        Set<NodeId> lackingLeaders = nodes(found.getLackingLeadersList());
+        Map<Member, SyncReply> replies = FanOut.ask(
+                map.members().stream()
+                        .filter(member -> !suspects.contains(member.id()))
+                        .filter(member -> emptied.contains(member)
+                                || lackingLeaders.contains(member.id())
+                                || (rollCall.isEmpty() && member.role() == Role.STORAGE && !member.lost()))
+                        .toList(),
+                gossip::call);
         return ClusterStatus.of(
                 map,
                 suspects,
@@ -193,7 +202,8 @@ public final class Membership implements AutoCloseable {
                 waiting,
                 nodes(found.getBehindList()),
                 placementExclusions,
-                MissingFileCounts.of(map, FanOut.ask(emptied, gossip::call), found),
+                MissingFileCounts.of(map, replies, found),
+                LeaderlessGroups.of(replies),
                 found.getConclusive());
     }
 

@@ -39,13 +39,33 @@ class AvailabilityTest {
     }
 
     @Test
+    void aShardWhoseHoldersVoteAndElectNobodyIsNotAvailable() {
+        var stuck = Set.of(map.shards().getFirst().id().value());
+
+        Availability cutOff = statusOf(Set.of(), Set.of(), new LeaderlessGroups(Map.of(first, stuck)))
+                .availability();
+        Availability unled = statusOf(Set.of(), Set.of(), new LeaderlessGroups(Map.of(first, stuck, second, stuck)))
+                .availability();
+
+        assertThat(cutOff.shards()).isEqualTo(shards);
+        assertThat(cutOff.toleratedFailures()).isZero();
+        assertThat(unled.shards()).isEqualTo(shards - 1);
+        assertThat(unled.message()).startsWith("1 of " + shards + " shards cannot be read or written");
+    }
+
+    @Test
     void aDeadNodeLeadsNothing() {
         assertThat(statusOf(Set.of(first), Set.of()).nodes())
                 .allMatch(node -> node.state().equals("suspect") == (node.leaders() == 0));
     }
 
     private ClusterStatus statusOf(Set<NodeId> suspects, Set<NodeId> behind) {
+        return statusOf(suspects, behind, LeaderlessGroups.NONE);
+    }
+
+    private ClusterStatus statusOf(Set<NodeId> suspects, Set<NodeId> behind, LeaderlessGroups leaderless) {
         var none = new PlacementExclusions(Set.of(), Set.of());
-        return ClusterStatus.of(map, suspects, _ -> false, Map.of(), behind, none, MissingFileCounts.ALL_WHOLE, true);
+        return ClusterStatus.of(
+                map, suspects, _ -> false, Map.of(), behind, none, MissingFileCounts.ALL_WHOLE, leaderless, true);
     }
 }

@@ -75,6 +75,7 @@ class MissingFileCountsTest {
                 Set.of(),
                 PlacementExclusions.NONE,
                 MissingFileCounts.of(map, replies, rollCall),
+                LeaderlessGroups.NONE,
                 true);
     }
 }

@@ -89,6 +89,7 @@ class PoorReceiversTest {
                 behind,
                 cluster.placementExclusions,
                 MissingFileCounts.ALL_WHOLE,
+                LeaderlessGroups.NONE,
                 true);
     }
 

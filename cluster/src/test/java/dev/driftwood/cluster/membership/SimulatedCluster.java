@@ -186,7 +186,15 @@ final class SimulatedCluster {
 
     ClusterStatus status() {
         return ClusterStatus.of(
-                map, Set.of(), _ -> false, Map.of(), Set.of(), placementExclusions, MissingFileCounts.ALL_WHOLE, true);
+                map,
+                Set.of(),
+                _ -> false,
+                Map.of(),
+                Set.of(),
+                placementExclusions,
+                MissingFileCounts.ALL_WHOLE,
+                LeaderlessGroups.NONE,
+                true);
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
