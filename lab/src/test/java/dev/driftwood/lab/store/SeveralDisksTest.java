@@ -12,6 +12,8 @@ import dev.driftwood.lab.host.LoopDisk;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -28,7 +30,7 @@ class SeveralDisksTest {
     private static final int BYTES = 300_000;
 
     @Test
-    void aNodeGoesRoundAFullDiskOutlivesADeadOneAndUsesItAgain() {
+    void aNodeGoesRoundAFullDiskOutlivesADeadOneAndUsesItAgain() throws IOException {
         assumeTrue(LoopDisk.areAvailable(), "mounting needs root");
         Box box = Box.on(LAB.start(ClusterSpec.of(3, 0).withSetting("store.scrub_pause", "2s")));
         LabNode node = box.cluster().node("s0");
@@ -37,11 +39,9 @@ class SeveralDisksTest {
         try (var _ = new LoopDisk(node.objectsDir());
                 var disk = new LoopDisk(extra)) {
             disk.fillUpTo(ByteSize.parse("100m"));
-            node.setSetting(
-                            "store.disks",
-                            Folders.create(extra.resolve("driftwood")).toString())
-                    .start()
-                    .awaitReady();
+            Path folder = Folders.create(extra.resolve("driftwood"));
+            Files.createFile(folder.resolve("new-disk"));
+            node.setSetting("store.disks", folder.toString()).start().awaitReady();
             IntStream.range(0, OBJECTS).forEach(i -> box.put("object-" + i, BYTES));
             eventually().until(() -> filesIn(node.objectsDir()) == OBJECTS);
 

@@ -42,18 +42,6 @@ public record DiskFolders(Path main, List<Path> extra) {
         return extraFolder.resolve("objects-" + mainLabel().hex());
     }
 
-    /** A mount point that lacks its disk is a folder on the system's disk, or on the one that has the data folder. */
-    boolean isOnAFurtherDisk(Path extraFolder) {
-        try {
-            Object device = Files.getAttribute(extraFolder, "unix:dev");
-            return !device.equals(
-                            Files.getAttribute(extraFolder.toAbsolutePath().getRoot(), "unix:dev"))
-                    && !device.equals(Files.getAttribute(main, "unix:dev"));
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
     /** The main disk is labelled when it is first given another. */
     boolean hasHadExtraDisks() throws IOException {
         return DiskLabel.in(main).isPresent();

@@ -38,7 +38,6 @@ public final class DiskSet {
     private volatile List<Disk> inService;
 
     DiskSet(DiskFolders folders, long reserveBytes, MonotonicClock clock) throws IOException {
-        boolean areNew = !folders.hasHadExtraDisks();
         long id = folders.extra().isEmpty() ? 0 : folders.mainLabel().id();
         // The logs are on the same disk, so the node cannot go on without it.
         main = new Disk(
@@ -52,12 +51,7 @@ public final class DiskSet {
                 clock);
         inService = List.of(main);
         for (Path folder : folders.extra()) {
-            extra.add(new ExtraDisk(
-                    folders.rootIn(folder),
-                    areNew && folders.isOnAFurtherDisk(folder),
-                    reserveBytes,
-                    this::noteChange,
-                    clock));
+            extra.add(new ExtraDisk(folders.rootIn(folder), reserveBytes, this::noteChange, clock));
         }
         check().completeOnTimeout(null, PATIENCE_AT_START.toSeconds(), TimeUnit.SECONDS)
                 .join();

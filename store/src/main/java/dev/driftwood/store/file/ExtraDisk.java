@@ -24,7 +24,7 @@ final class ExtraDisk {
     /** A disk may pass its probes and still fail its syncs. Each return starts repair over, so each rest is twice the last. */
     private static final Duration FIRST_REST = Duration.ofSeconds(10);
 
-    /** The file by which an operator says that a folder is on a new disk, and is no mount point that lacks its disk. */
+    /** The file by which an operator says that a folder is on a new disk, and is no mount point that lacks its disk. Nothing else can tell. */
     private static final String NEW_DISK = "new-disk";
 
     private final Path root;
@@ -33,20 +33,17 @@ final class ExtraDisk {
     private final MonotonicClock clock;
 
     private volatile @Nullable Disk disk;
-    private volatile boolean isNew;
     private Duration nextRest = FIRST_REST;
     private Deadline rest;
     private boolean isReported;
     private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
     private Deadline probeDue;
 
-    /** @param isNew whether the folder may be labelled without the operator's word */
-    ExtraDisk(Path root, boolean isNew, long reserveBytes, Runnable onChange, MonotonicClock clock) {
+    ExtraDisk(Path root, long reserveBytes, Runnable onChange, MonotonicClock clock) {
         this.clock = clock;
         this.probeDue = Deadline.after(clock, LONGEST_PROBE);
         this.rest = Deadline.after(clock, Duration.ZERO);
         this.root = root;
-        this.isNew = isNew;
         this.reserveBytes = reserveBytes;
         this.onChange = onChange;
     }
@@ -82,7 +79,7 @@ final class ExtraDisk {
 
     private Disk open() throws IOException {
         Path consent = root.resolveSibling(NEW_DISK);
-        if (!isNew && DiskLabel.in(root).isEmpty() && !Files.exists(consent)) {
+        if (DiskLabel.in(root).isEmpty() && !Files.exists(consent)) {
             throw new IOException(
                     "it has no label of this node. Mount its disk, or if the disk is new or was replaced, create the file "
                             + consent);
@@ -91,7 +88,6 @@ final class ExtraDisk {
             Files.createDirectory(root);
         }
         DiskLabel label = DiskLabel.of(root);
-        isNew = false;
         Files.deleteIfExists(consent);
         ChecksummedFile.syncFolder(root.toAbsolutePath().resolveSibling(""));
         label.probe();

@@ -21,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class DiskSetTest {
     private static final int FILES = 120;
@@ -106,10 +109,17 @@ class DiskSetTest {
         assertThat(consent).doesNotExist();
     }
 
-    @Test
-    void aMountPointWithoutItsDiskTakesNoFilesOnAFirstStartEither() throws IOException {
-        Path bare = Files.createDirectory(folder.resolve("bare"));
+    /** It is neither the system's file system, nor that of the data folder. */
+    static final class InSharedMemory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test) throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "driftwood-");
+        }
+    }
 
+    @Test
+    void aMountPointWithoutItsDiskTakesNoFilesOnAFirstStartEither(@TempDir(factory = InSharedMemory.class) Path bare)
+            throws IOException {
         BlobStore store = open(bare);
 
         assertReadable(store, fill(store));
@@ -120,7 +130,7 @@ class DiskSetTest {
     @Test
     void aDiskThatFailsASyncReturnsAfterARestThatDoubles() throws IOException {
         var clock = new VirtualClock(0);
-        var disk = new ExtraDisk(second, true, 0, () -> {}, clock);
+        var disk = new ExtraDisk(second.resolve("objects"), 0, () -> {}, clock);
         disk.check().join();
 
         for (int restSeconds : List.of(10, 20, 40)) {

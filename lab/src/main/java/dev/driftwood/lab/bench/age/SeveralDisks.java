@@ -5,6 +5,9 @@ import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.LoopDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,7 @@ final class SeveralDisks {
                 node.slowReads(folder, EACH_DISK_A_SECOND);
             }
             if (!extra.isEmpty()) {
+                extra.forEach(SeveralDisks::callNew);
                 node.setSetting(
                         "store.disks", extra.stream().map(Path::toString).collect(Collectors.joining(",")));
             }
@@ -50,6 +54,14 @@ final class SeveralDisks {
         } finally {
             node.kill();
             disks.forEach(LoopDisk::close);
+        }
+    }
+
+    private static void callNew(Path disk) {
+        try {
+            Files.createFile(disk.resolve("new-disk"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }
