@@ -1,5 +1,7 @@
 // Makes one MP4 of a whole clip. It is a workflow whose children are this same module: one plans, many encode a part each, and one
 // joins the parts. The root reads no media, so nothing in a clip can keep it from removing the parts.
+//
+// A part is decoded from its keyframe. Those that are far from it are encoded in turn instead, by a child whose decoder outlasts its checkpoints.
 
 #include <driftwood.h>
 #include <strings.h>
@@ -58,26 +60,81 @@ static void plan(void) {
   int segments_each = segments_of_part(clip_timeline(source.clip)->file);
   segments parts = segments_grouped(segments_to_encode(source.keyframes), segments_each);
   int64_t length_ms = parts.cuts[parts.count].at_ms;
+  bool has_sets = clip_timeline(source.clip)->has_sets_among_frames;
   keyframed_clip_close(source);
   if (parts.count > MAX_PARTS) dw_fail("too_large", "%s is too long: it has over %d parts of this size", dw_arg_string("source"), MAX_PARTS);
   printf("{\"version\": %lld, \"length_ms\": %lld, \"count\": %d, \"segments\": %d", (long long)source.version, (long long)length_ms,
          parts.count, segments_each);
+  if (has_sets) printf(", \"has_sets\": true");
   double lufs = wanted_lufs() == 0 ? -INFINITY : measure(source.version, length_ms);
   if (isfinite(lufs)) printf(", \"source_lufs\": %.2f", lufs);
   printf("}");
 }
 
-static void encode(void) {
+typedef struct {
+  int64_t packets, bytes;
+} totals;
+
+static keyframed_clip open_planned(void) {
   keyframed_clip source = keyframed_clip_open(dw_arg_string("source"), dw_arg_integer("version", 1, INT64_MAX), false);
+  clip_timeline(source.clip)->has_sets_among_frames |= dw_has_arg("has_sets");
+  return source;
+}
+
+static buffer make_part(clip *frames, keyframed_clip source, int number, totals *saved) {
   segments parts = segments_grouped(segments_to_encode(source.keyframes), dw_arg_integer("segments", 1, MOST_SEGMENTS_OF_PART));
-  int number = dw_arg_integer("number", 0, parts.count - 1);
+  if (number >= parts.count) dw_fail("bad_arguments", "%s has no part %d", dw_arg_string("source"), number);
   double gain = dw_has_arg("source_lufs") ? gain_between(dw_arg("source_lufs", DW_NUMBER)->number, wanted_lufs()) : 0;
-  movie_part made = encode_part(source.clip, parts, number, max_side(), gain);
-  keyframed_clip_close(source);
-  int packets = track_count(&made.video) + track_count(&made.sound);
+  movie_part made = encode_part(frames, clip_timeline(source.clip), parts, number, max_side(), gain);
+  free(parts.cuts);
+  saved->packets += track_count(&made.video) + track_count(&made.sound);
   buffer packed = part_pack(&made);
-  printf("{\"packets\": %d, \"bytes\": %zu}", packets, packed.length);
-  save_media(name_of_part(dw_arg_string("parts"), number), &packed);
+  saved->bytes += packed.length;
+  return packed;
+}
+
+static void save_part(int number, buffer packed) {
+  char *name = name_of_part(dw_arg_string("parts"), number);
+  save_media(name, &packed);
+  free(name);
+  buffer_free(&packed);
+}
+
+static void report(totals saved, clip *frames) {
+  printf("{\"packets\": %lld, \"bytes\": %lld%s}", (long long)saved.packets, (long long)saved.bytes,
+         clip_timeline(frames)->has_sets_among_frames ? ", \"has_sets\": true" : "");
+}
+
+static void decline(void) {
+  printf("{\"is_far\": true}");
+  exit(0);
+}
+
+static void encode(bool may_decline) {
+  keyframed_clip source = open_planned();
+  clip_fix_planes_size(source.clip, max_side());
+  clip_timeline(source.clip)->on_far_keyframe = may_decline ? decline : NULL;
+  totals saved = {0};
+  int number = dw_arg_integer("number", 0, MAX_PARTS - 1);
+  buffer packed = make_part(source.clip, source, number, &saved);
+  report(saved, source.clip);
+  keyframed_clip_close(source);
+  save_part(number, packed);
+}
+
+static void encode_in_turn(void) {
+  clip *frames = open_planned().clip;
+  clip_fix_planes_size(frames, max_side());
+  clip_timeline(frames)->plays_through = true;
+  totals saved = {0};
+  int first = dw_arg_integer("number", 0, MAX_PARTS - 1), end = dw_arg_integer("end", first + 1, MAX_PARTS);
+  for (int number = first; number < end && saved.bytes <= MAX_FILE_BYTES; number++) {
+    if (number > first) dw_checkpoint();
+    keyframed_clip source = open_planned();
+    save_part(number, make_part(frames, source, number, &saved));
+    keyframed_clip_close(source);
+  }
+  report(saved, frames);
 }
 
 // One write would take a node four times its size in memory. Pieces are uploaded in turn, and are still committed as one object.
@@ -120,15 +177,23 @@ typedef struct {
   buffer shared;  // The start of every child's arguments.
   char *prefix;   // Of the parts' names.
   int count, begun;
-  int64_t packets, bytes;
+  totals saved;
+  // Parameter sets that one part has met hold for later parts, which cannot know that. See clip/parameter_carrying.h.
+  bool are_parts_told_of_sets;
+  int first_with_sets, last_without_sets;
 } conversion;
+
+// The parts of one child.
+typedef struct {
+  int first, end;
+} run;
 
 static int64_t number_in(const dw_json *result, const char *name) { return dw_json_member(result, name)->integer; }
 
-static char *arguments_of(const conversion *self, const char *step, int number) {
+static char *arguments_of(const conversion *self, const char *step, run parts) {
   buffer text = {0};
   buffer_append(&text, self->shared.bytes, self->shared.length);
-  buffer_print(&text, ", \"step\": \"%s\", \"number\": %d}", step, number);
+  buffer_print(&text, ", \"step\": \"%s\", \"number\": %d, \"end\": %d}", step, parts.first, parts.end);
   return buffer_text(&text);
 }
 
@@ -156,33 +221,66 @@ static _Noreturn void give_up(const conversion *self, const char *code, const ch
   dw_fail(code, "%s", message);
 }
 
-static dw_result *run_steps(conversion *self, const char *step, int first, int count) {
+static dw_result *run_steps(conversion *self, const char *step, const run *runs, int count) {
   char **arguments = (char **)allocate(count, sizeof(char *));
-  for (int i = 0; i < count; i++) arguments[i] = arguments_of(self, step, first + i);
+  for (int i = 0; i < count; i++) arguments[i] = arguments_of(self, step, runs[i]);
   dw_result *results = dw_try_call_all(DW_SELF, (const char *const *)arguments, count);
   if (results == NULL) give_up(self, "cancelled", "it was cancelled");
-  for (int i = 0; i < count; i++) {
-    if (results[i].code != NULL) give_up(self, results[i].code, results[i].text);
-    free(arguments[i]);
-  }
+  for (int i = 0; i < count; i++) free(arguments[i]);
   free((void *)arguments);
   return results;
 }
 
-static void encode_parts(conversion *self) {
-  while (self->begun < self->count) {
-    int first = self->begun, count = FFMIN(self->count - first, children_of_call(self->shared.length));
-    self->begun += count;
-    dw_result *results = run_steps(self, "encode", first, count);
-    for (int i = 0; i < count; i++) {
-      dw_json *result = dw_json_parse(results[i].text, results[i].length);
-      self->packets += number_in(result, "packets");
-      self->bytes += number_in(result, "bytes");
-      dw_json_free(result);
+static bool has_missed_sets(const conversion *self) { return !self->are_parts_told_of_sets && self->first_with_sets < self->last_without_sets; }
+
+// Returns whether the child has made its parts. A decoder of large frames is more than a checkpoint can save.
+static bool take_result(conversion *self, run parts, dw_result ended) {
+  dw_json *result = dw_json_parse(ended.code == NULL ? ended.text : "{}", ended.code == NULL ? ended.length : 2);
+  bool is_made = dw_json_member(result, "bytes") != NULL, has_sets = dw_json_member(result, "has_sets") != NULL;
+  if (has_sets) self->first_with_sets = FFMIN(self->first_with_sets, parts.first);
+  if (!has_sets || parts.end - parts.first > 1) self->last_without_sets = FFMAX(self->last_without_sets, parts.first);
+  if (is_made) self->saved = (totals){self->saved.packets + number_in(result, "packets"), self->saved.bytes + number_in(result, "bytes")};
+  dw_json_free(result);
+  bool is_unsaved = ended.code != NULL && strcmp(ended.code, "workflow_limit") == 0 && parts.end - parts.first > 1;
+  if (ended.code != NULL && !is_unsaved && !has_missed_sets(self)) give_up(self, ended.code, ended.text);
+  if (self->saved.bytes > MAX_FILE_BYTES) give_up(self, "too_large", "the MP4 would have over 256 MiB: lower \"max_side\"");
+  return is_made;
+}
+
+// Gives each part that is not made yet to a child, or each run of them.
+static void make_the_rest(conversion *self, bool *are_made, const char *step, bool is_in_turn) {
+  run *runs = allocate(self->count, sizeof *runs);
+  int count = 0;
+  for (int i = 0; i < self->count; i++) {
+    if (are_made[i]) continue;
+    if (!is_in_turn || count == 0 || runs[count - 1].end < i) runs[count++].first = i;
+    runs[count - 1].end = i + 1;
+  }
+  for (int first = 0, batch; first < count && !has_missed_sets(self); first += batch) {
+    batch = FFMIN(count - first, children_of_call(self->shared.length));
+    self->begun = FFMAX(self->begun, runs[first + batch - 1].end);
+    dw_result *results = run_steps(self, step, runs + first, batch);
+    for (int i = 0; i < batch; i++) {
+      run parts = runs[first + i];
+      memset(are_made + parts.first, take_result(self, parts, results[i]), parts.end - parts.first);
     }
     free(results);
-    if (self->bytes > MAX_FILE_BYTES) give_up(self, "too_large", "the MP4 would have over 256 MiB: lower \"max_side\"");
   }
+  free(runs);
+}
+
+static void encode_parts(conversion *self) {
+  bool *are_made = allocate(self->count, sizeof *are_made);
+  self->saved = (totals){0};
+  self->first_with_sets = self->count;
+  make_the_rest(self, are_made, "encode_if_near", false);
+  make_the_rest(self, are_made, "encode_in_turn", true);
+  make_the_rest(self, are_made, "encode", false);
+  free(are_made);
+  if (!has_missed_sets(self)) return;
+  self->are_parts_told_of_sets = true;
+  buffer_print(&self->shared, ", \"has_sets\": true");
+  encode_parts(self);
 }
 
 static void convert(void) {
@@ -198,16 +296,19 @@ static void convert(void) {
   buffer_print_member(&self.shared, "parts", self.prefix);
   dw_live_state live = dw_live_state_fill();
 
-  char *planned = dw_call(DW_SELF, arguments_of(&self, "plan", 0));
+  char *planned = dw_call(DW_SELF, arguments_of(&self, "plan", (run){0}));
   const dw_json *facts = dw_json_parse(planned, strlen(planned)), *lufs = dw_json_member(facts, "source_lufs");
   self.count = number_in(facts, "count");
+  self.are_parts_told_of_sets = dw_json_member(facts, "has_sets") != NULL;
   if (self.count * strlen(longest_name) > MAX_BYTES_OF_NAMES) dw_fail("too_large", "the parts' names would be too long: give a shorter \"parts\"");
   buffer_print(&self.shared, ", %.*s", (int)strlen(planned) - 2, planned + 1);
   encode_parts(&self);
 
-  buffer_print(&self.shared, ", \"packets\": %lld, \"bytes\": %lld", (long long)self.packets, (long long)self.bytes);
+  buffer_print(&self.shared, ", \"packets\": %lld, \"bytes\": %lld", (long long)self.saved.packets, (long long)self.saved.bytes);
   buffer_print_member(&self.shared, "output", dw_arg_string("output"));
-  printf("{%s, \"length_ms\": %lld", run_steps(&self, "join", 0, 1)->text, (long long)number_in(facts, "length_ms"));
+  dw_result *joined = run_steps(&self, "join", &(run){0}, 1);
+  if (joined->code != NULL) give_up(&self, joined->code, joined->text);
+  printf("{%s, \"length_ms\": %lld", joined->text, (long long)number_in(facts, "length_ms"));
   if (lufs != NULL) printf(", \"source_lufs\": %.1f", lufs->number);
   printf("}");
   remove_parts(&self);
@@ -216,5 +317,13 @@ static void convert(void) {
 
 int main(void) {
   const char *step = dw_arg_string_or("step", "");
-  (strcmp(step, "plan") == 0 ? plan : strcmp(step, "encode") == 0 ? encode : strcmp(step, "join") == 0 ? join : convert)();
+  if (strcmp(step, "plan") == 0) {
+    plan();
+  } else if (strcmp(step, "encode") == 0 || strcmp(step, "encode_if_near") == 0) {
+    encode(strcmp(step, "encode") != 0);
+  } else if (strcmp(step, "encode_in_turn") == 0) {
+    encode_in_turn();
+  } else {
+    (strcmp(step, "join") == 0 ? join : convert)();
+  }
 }

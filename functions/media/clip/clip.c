@@ -85,7 +85,12 @@ const excerpt *clip_choose_excerpt(clip *self, sampling *part, bool from_keyfram
     excerpt_free(keyframe);
   }
   self->at_ms = part->at_ms;
-  replace_excerpts(self, timeline_read_excerpt(&self->timeline, *part));
+  if (move_decoding_on(&self->decoding, *part)) {
+    self->frames_taken = self->frames_given = 0;
+  } else {
+    replace_excerpts(self, timeline_read_excerpt(&self->timeline, *part));
+    self->decoding.plays_through = self->timeline.plays_through ? &self->timeline : NULL;
+  }
   return self->decoding.excerpt;
 }
 

@@ -31,6 +31,7 @@ clip_frame clip_keyframe(clip *self, int64_t at_ms, const framing *framing);
 clip_frame clip_glimpse(clip *self, int64_t from_ms, int64_t to_ms, const framing *framing);
 
 // Reads an excerpt, which ends early if the clip does. If `from_keyframe` is set, `part` is moved to begin at the nearest keyframe.
+// If its timeline plays through, each excerpt follows the one before it, and decoding goes on from there.
 const excerpt *clip_choose_excerpt(clip *self, sampling *part, bool from_keyframe);
 
 int clip_frame_count(const clip *self);

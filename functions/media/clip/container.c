@@ -111,6 +111,14 @@ void container_rewind(container *self) {
   container_select(self, self->demuxer->streams[selected]);
 }
 
+void container_open_again(container *self, const container *first) {
+  container_open(self, reader_share(&first->source), "a clip");
+  broadcast_find_late_track(self, first->track->codecpar->codec_type);
+  if ((unsigned)first->track->index >= self->demuxer->nb_streams) container_fail_corrupt(self, "its tracks change");
+  container_select(self, self->demuxer->streams[first->track->index]);
+  if (first->ignores_edits) container_ignore_edits(self);
+}
+
 void container_ignore_edits(container *self) {
   self->ignores_edits = true;
   container_rewind(self);

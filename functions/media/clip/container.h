@@ -48,6 +48,9 @@ typedef const AVCodec *decoder_finder(enum AVCodecID codec);
 void container_open(container *self, reader source, const char *expected);
 void container_close(container *self);
 
+// Opens a second container of the same object, at the start of the same track. It must be closed before the first.
+void container_open_again(container *self, const container *first);
+
 // Whether it is read by the FFmpeg demuxer of this name, such as "mov" or "matroska".
 bool container_is(const container *self, const char *demuxer);
 

@@ -7,6 +7,7 @@
 #include "clip/mpeg2_changes.h"
 #include "clip/nal_units.h"
 #include "clip/own_decoding.h"
+#include "clip/sequence_header.h"
 #include "io/ffmpeg.h"
 #include "picture/framing.h"
 
@@ -153,6 +154,30 @@ void stop_decoding(excerpt_decoder *self) {
   avcodec_free_context(&self->decoder);
   avcodec_free_context(&self->alpha_decoder);
   av_frame_free(&self->alpha);
+  av_frame_free(&self->latest);
+}
+
+// The end of an excerpt that moves on must not look like the end of the clip, to the packet that is sent next or to the one after it.
+static void read_ahead(excerpt_decoder *self) {
+  while (self->excerpt->packet_count < self->packets_sent + 2 && timeline_read_ahead(self->plays_through, self->excerpt)) continue;
+}
+
+static bool may_be_wanted(const excerpt_decoder *self, const AVPacket *packet) {
+  const excerpt *excerpt = self->excerpt;
+  return excerpt_wants(excerpt, packet) || (self->plays_through != NULL && packet->pts > excerpt->wanted[excerpt->wanted_count - 1].pts);
+}
+
+// MPEG-4's decoder forgets the frame that it holds when its size changes. No frame of the new size can refer to that one.
+static bool changes_size(const AVCodecContext *decoder, const AVPacket *packet) {
+  frame_shape shape;
+  return decoder->codec_id == AV_CODEC_ID_MPEG4 && (packet->flags & AV_PKT_FLAG_KEY) && read_mpeg4_size(packet, &shape) &&
+         (shape.width != decoder->width || shape.height != decoder->height);
+}
+
+static bool needs_draining(const excerpt_decoder *self) {
+  int next = self->packets_sent;
+  return next > 0 && next < self->excerpt->packet_count &&
+         (may_start_anew(self->decoder->codec_id, self->excerpt, next) || changes_size(self->decoder, self->excerpt->packets[next]));
 }
 
 // Gives the decoder the next packet, or tells it that there are no more.
@@ -160,13 +185,16 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
   excerpt *excerpt = self->excerpt;
   enum AVCodecID codec = self->decoder->codec_id;
   if (avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_INTRA_ONLY) {
-    while (self->packets_sent < excerpt->packet_count && !excerpt_wants(excerpt, excerpt->packets[self->packets_sent])) self->packets_sent++;
+    while (self->packets_sent < excerpt->packet_count && !may_be_wanted(self, excerpt->packets[self->packets_sent])) self->packets_sent++;
   }
-  self->is_draining = !self->is_draining && self->packets_sent > 0 && may_start_anew(codec, excerpt, self->packets_sent);
+  if (self->plays_through != NULL) read_ahead(self);
+  self->is_draining = !self->is_draining && needs_draining(self);
   if (self->is_draining) return check_decoder(self, self->decoder, avcodec_send_packet(self->decoder, NULL));
   AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
   if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC)) {
-    bool may_skip = !excerpt_wants(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
+    // A higher layer may be yet to come, if the excerpt moves on.
+    bool is_top_known = self->plays_through == NULL || codec == AV_CODEC_ID_H264;
+    bool may_skip = !may_be_wanted(self, packet) && is_top_known && temporal_layer(self, packet) == self->top_layer;
     self->decoder->skip_frame = may_skip ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
     if (!may_skip || read_frame_header(self->file->track->codecpar, packet).is_reference) refuse_zeros_in_slices(self->file, packet);
     if (self->packets_sent == excerpt->packet_count && shrinks_by_half(self, framing)) {
@@ -181,10 +209,23 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
   av_buffer_unref(&packet->buf);  // Only its time is still needed.
 }
 
+static AVFrame *copy_of(const excerpt_decoder *self, const AVFrame *frame) {
+  AVFrame *copy = av_frame_clone(frame);
+  container_check(self->file, copy == NULL ? AVERROR(ENOMEM) : 0);
+  return copy;
+}
+
+bool move_decoding_on(excerpt_decoder *self, sampling sampling) {
+  if (self->latest == NULL || !timeline_move_on(self->plays_through, self->excerpt, sampling, &self->packets_sent)) return false;
+  self->decoder->has_b_frames = FFMAX(self->decoder->has_b_frames, reordering_depth(self->excerpt));
+  return true;
+}
+
 AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing) {
+  if (self->latest != NULL && self->latest->pts == time) return copy_of(self, self->latest);
   if (self->own == NULL && self->decoder == NULL) {
     require_decodable(self);
-    self->own = plan_own_decoding(self->file, self->excerpt, shrinks_by_half(self, framing));
+    if (self->plays_through == NULL) self->own = plan_own_decoding(self->file, self->excerpt, shrinks_by_half(self, framing));
   }
   AVFrame *frame = self->own == NULL ? NULL : decode_own(self->own, self->file, self->excerpt, time);
   if (frame != NULL) return frame;
@@ -208,6 +249,9 @@ AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framin
     // H.264's decoder withholds frames until it reaches one that needs nothing from before the keyframe. All that are
     // shown later are then sound too, but it forgets that when it gives up its last ones.
     self->decoder->flags2 |= AV_CODEC_FLAG2_SHOW_ALL;
-    if (frame->pts == time) return frame;
+    if (frame->pts == time) break;
   }
+  av_frame_free(&self->latest);
+  if (self->plays_through != NULL) self->latest = copy_of(self, frame);
+  return frame;
 }

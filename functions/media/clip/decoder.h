@@ -17,11 +17,13 @@ typedef struct {
   container *file;
   excerpt *excerpt;
   int x264_build;
+  timeline *plays_through;  // If it is set, this gives further packets as they are needed, and the decoder is kept for the next sampling.
 
   sequence *own;                  // Our own decoder, until it declines.
   AVCodecContext *decoder;        // FFmpeg's, from then on.
   AVCodecContext *alpha_decoder;  // NULL until a frame has transparency.
   AVFrame *alpha;                 // The latest that it gave.
+  AVFrame *latest;                // While it plays through: the frame that it gave last, which the next sampling may want again.
   int packets_sent;
   bool is_draining;  // It has been told that there are no more packets, although there are. See clip/mpeg2_changes.h.
   int top_layer;  // The highest temporal layer in the excerpt.
@@ -29,6 +31,9 @@ typedef struct {
 
 // The caller frees the frame, before it asks for the next. `framing` says how much of its detail will show.
 AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing);
+
+// For one that plays through, and has given all that its excerpt wanted. See timeline_move_on.
+bool move_decoding_on(excerpt_decoder *self, sampling sampling);
 
 // It may then be given another excerpt.
 void stop_decoding(excerpt_decoder *self);

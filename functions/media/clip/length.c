@@ -10,9 +10,6 @@ enum { LATEST_USUAL_START_US = 250000 };
 // A last frame that states no length stays as long as the one before it did, but no longer than this.
 enum { LONGEST_GUESSED_FRAME_US = 100000 };
 
-// By this much a header's length and its packets' differ through rounding and an encoder's padding.
-enum { USUAL_ERROR_OF_LENGTH_MS = 100 };
-
 static int64_t in_us(const AVStream *track, int64_t time) { return av_rescale_q(time, track->time_base, AV_TIME_BASE_Q); }
 
 static int64_t ms_between(int64_t start_us, int64_t end_us) { return av_rescale(FFMAX(0, av_sat_sub64(end_us, start_us)), 1, 1000); }

@@ -5,6 +5,9 @@
 
 #include "clip/container.h"
 
+// By this much a header's length and its packets' differ through rounding and an encoder's padding.
+enum { USUAL_ERROR_OF_LENGTH_MS = 100 };
+
 // When the header says that a track begins, or else 0.
 int64_t declared_start_us(container *file, AVStream *track);
 

@@ -47,8 +47,9 @@ static void note_sets(buffer *sets, const container *file, const AVPacket *packe
   if (sets->length > MOST_CARRIED_BYTES) container_fail_corrupt(file, "it has too many parameter sets");
 }
 
-static void note_sets_before(buffer *sets, container *file, const AVPacket *keyframe) {
-  container_rewind(file);
+static void note_sets_before(buffer *sets, const container *whole, const AVPacket *keyframe) {
+  container own, *file = &own;
+  container_open_again(file, whole);
   // With an index, the demuxer need not read the other frames.
   if (container_is(file, "mov")) file->track->discard = AVDISCARD_NONKEY;
   AVPacket *packet = av_packet_alloc();
@@ -56,7 +57,7 @@ static void note_sets_before(buffer *sets, container *file, const AVPacket *keyf
     note_sets(sets, file, packet);
   }
   av_packet_free(&packet);
-  file->track->discard = AVDISCARD_DEFAULT;
+  container_close(file);
 }
 
 static void prepend(const container *file, AVPacket *packet, const buffer *sets) {

@@ -10,5 +10,5 @@ bool has_sequence_set(const AVCodecParameters *track, const AVPacket *packet);
 bool first_frame_has_sequence_set(container *file);
 
 // Gives each keyframe that has no sets the latest that came before it. The first packet is a keyframe. If that has none, this
-// reads the track's earlier keyframes, so the caller must seek afterwards.
+// reads the track's earlier keyframes. It leaves the demuxer where it is.
 void carry_parameter_sets(container *file, AVPacket **packets, int count);

@@ -157,11 +157,32 @@ bool read_mpeg2_shape(const AVPacket *bytes, frame_shape *shape) {
 static bool is_mpeg4_layer(const uint8_t *unit) { return unit[0] >> 4 == 2; }
 
 //   random access (1 bit) | type (8) | has a version (1) | perhaps the version and a priority (7) | the pixel's shape
+static AVRational take_mpeg4_pixel(bits *self) {
+  if (take(self, 10) & 1) take(self, 7);
+  return take_pixel(self, 4);
+}
+
 bool read_mpeg4_shape(const AVPacket *bytes, frame_shape *shape) {
   const uint8_t *unit = first_unit(bytes, is_mpeg4_layer);
   if (unit == NULL) return false;
+  shape->pixel = take_mpeg4_pixel(&(bits){unit + 1, .end = bytes->data + bytes->size});
+  return true;
+}
+
+// What follows the pixel's shape, with markers of one bit around each number:
+//
+//   has controls (1) | perhaps colours and delay (3), has a buffer (1), and perhaps that (79) | outline (2), which is 0 for a rectangle |
+//   ticks in a second (16) | has a fixed rate (1) | perhaps ticks in a frame | width (13) | height (13)
+bool read_mpeg4_size(const AVPacket *bytes, frame_shape *shape) {
+  const uint8_t *unit = first_unit(bytes, is_mpeg4_layer);
+  if (unit == NULL) return false;
   bits header = {unit + 1, .end = bytes->data + bytes->size};
-  if (take(&header, 10) & 1) take(&header, 7);
-  shape->pixel = take_pixel(&header, 4);
+  take_mpeg4_pixel(&header);
+  if (take(&header, 1) && (take(&header, 4) & 1)) take(&header, 79);
+  if (take(&header, 2) != 0) return false;
+  int ticks = take(&header, 18) >> 1 & UINT16_MAX;
+  if (take(&header, 1)) take(&header, av_log2(FFMAX(1, ticks - 1)) + 1);
+  shape->width = take(&header, 14) & 0x1FFF;
+  shape->height = take(&header, 14) & 0x1FFF;
   return true;
 }

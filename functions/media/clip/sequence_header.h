@@ -18,3 +18,6 @@ bool read_h264_display(const AVPacket *bytes, frame_shape *shape, colour_descrip
 bool read_mpeg2_shape(const AVPacket *bytes, frame_shape *shape);
 
 bool read_mpeg4_shape(const AVPacket *bytes, frame_shape *shape);
+
+// The former reads only the shape of pixels.
+bool read_mpeg4_size(const AVPacket *bytes, frame_shape *shape);

@@ -16,6 +16,9 @@ enum { MAX_REORDERED_FRAMES = 16 };
 // An excerpt that is larger could not be decoded within a function's CPU limit, so we fail at once.
 enum { MAX_EXCERPT_PACKETS = 20000, MAX_EXCERPT_BYTES = 128 << 20 };
 
+// Usual encoders put keyframes no further apart.
+enum { MOST_PACKETS_NEAR_KEYFRAME = 600 };
+
 enum { FIRST_STEP_BACK_MS = 100, MAX_STEPS_BACK = 24 };
 
 // Frames from before time zero are stored among the first few that follow it.
@@ -110,6 +113,7 @@ static AVPacket *read_stored_packet(timeline *self) {
   if (header.is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
   if (header.is_hidden) packet->flags |= AV_PKT_FLAG_DISCARD;
   intra_refresh_mark(&self->refresh, self->file->track->codecpar, packet);
+  if (is_keyframe(packet) && !self->has_sets_among_frames) self->has_sets_among_frames = has_sequence_set(self->file->track->codecpar, packet);
 
   size_t size;
   const uint8_t *announced = av_packet_get_side_data(packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
@@ -182,7 +186,7 @@ static int64_t time_of_first_frame(timeline *self) {
   AVPacket *first = read_keyframe(self);
   if (first == NULL && self->lacks_times && self->retiming == NULL) return AV_NOPTS_VALUE;
   if (first == NULL) container_fail_corrupt(self->file, "it has no keyframe");
-  self->has_sets_among_frames = has_sequence_set(self->file->track->codecpar, first) || (is_broadcast(self->file) && numbers_its_frames(self->file->track));
+  self->has_sets_among_frames |= is_broadcast(self->file) && numbers_its_frames(self->file->track);
   int64_t time = is_visible(first) || container_is(self->file, "mov") ? earliest_time_from(self, first) : FFMAX(0, first->pts);
   av_packet_free(&first);
   return time;
@@ -313,6 +317,11 @@ static bool ends_in_place(const timeline *self, const excerpt *read) {
   return is_in_place;
 }
 
+static _Noreturn void fail_too_large(const timeline *self) {
+  dw_fail("too_large", "%s is too large: this needs more than %d frames or %d MiB from the keyframe before it. Ask for "
+          "\"keyframe\": true", self->file->source.key, MAX_EXCERPT_PACKETS, MAX_EXCERPT_BYTES >> 20);
+}
+
 // Reads, from where the demuxer is, every frame that appears up to `last`, but keeps none from before the last keyframe
 // at or before `first`. Returns false if the track ended before any later frame.
 static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
@@ -334,10 +343,9 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
       }
       packet->flags |= AV_PKT_FLAG_DISCARD;
     }
-    if (excerpt->packet_count == MAX_EXCERPT_PACKETS || (bytes += packet->size) > MAX_EXCERPT_BYTES) {
-      dw_fail("too_large", "%s is too large: this needs more than %d frames or %d MiB from the keyframe before it. Ask for "
-              "\"keyframe\": true", self->file->source.key, MAX_EXCERPT_PACKETS, MAX_EXCERPT_BYTES >> 20);
-    }
+    bool is_far = excerpt->packet_count > MOST_PACKETS_NEAR_KEYFRAME && packet->pts < first && !is_cut_up(self);
+    if (is_far && self->on_far_keyframe != NULL) self->on_far_keyframe();
+    if (excerpt->packet_count == MAX_EXCERPT_PACKETS || (bytes += packet->size) > MAX_EXCERPT_BYTES) fail_too_large(self);
     excerpt->packets[excerpt->packet_count++] = packet;
     if (!is_visible(packet)) continue;
     bool is_in_place = most_later == 0 || packet->pts == self->start || read_frame_header(self->file->track->codecpar, packet).is_idr;
@@ -443,14 +451,31 @@ void timeline_carry_sets(timeline *self, AVPacket **packets, int count) {
   if (self->has_sets_among_frames && self->parameters.length == 0) carry_parameter_sets(self->file, packets, count);
 }
 
+// Finds the frames of those looks among the packets that have been read, and returns how many of the packets they need.
+static int choose_wanted(timeline *self, excerpt *read, sampling sampling, int first, int end) {
+  const piece *piece = piece_at(self, moment_ms(sampling, first));
+  read->end_ms = sampling.at_ms + sampling.length_ms;
+  if (read->has_last_packet || is_cut_up(self)) read->end_ms = FFMIN(read->end_ms, find_end_ms(self, read, sampling.at_ms));
+  int64_t earliest = earliest_frame(read);
+  if (earliest == INT64_MAX) container_fail_corrupt(self->file, "it has no frame to show at that time");
+  int needed = 0;
+  for (int i = first; i < end && (i == first || moment_ms(sampling, i) < read->end_ms); i++) {
+    int index = on_screen_at(read, FFMAX(time_of(self, piece, moment_ms(sampling, i)), earliest));
+    int64_t pts = read->packets[index]->pts;
+    if (i == first || pts != read->wanted[read->wanted_count - 1].pts) read->wanted[read->wanted_count++] = want(self, piece, pts);
+    needed = FFMAX(needed, index + 1);
+  }
+  if (sampling.follows_frames) limit_rate(read, sampling.per_second, FFMIN(read->end_ms, moment_ms(sampling, end)));
+  return needed;
+}
+
 // For the looks from `first` to just before `end`, which all fall within one piece. NULL if the timeline had to be corrected.
 static excerpt *read_piece(timeline *self, sampling sampling, int first, int end) {
   const piece *piece = piece_at(self, moment_ms(sampling, first));
   excerpt *result = excerpt_new(MAX_EXCERPT_PACKETS, end - first);
-  result->end_ms = sampling.at_ms + sampling.length_ms;
-  int64_t last_ms = moment_ms(sampling, end - 1);
+  int64_t last_ms = moment_ms(sampling, end - 1), end_ms = sampling.at_ms + sampling.length_ms;
   // The clip may end between the last look and the excerpt's end. Only its packets can tell.
-  if (!is_cut_up(self) && result->end_ms > self->declared_ms) last_ms = FFMAX(last_ms, result->end_ms - 1);
+  if (!is_cut_up(self) && end_ms > self->declared_ms) last_ms = FFMAX(last_ms, end_ms - 1);
   bool goes_on =
       seek_and_read_through(self, result, time_of(self, piece, moment_ms(sampling, first)), time_of(self, piece, last_ms));
   if (needs_retiming(self, result)) {
@@ -461,31 +486,60 @@ static excerpt *read_piece(timeline *self, sampling sampling, int first, int end
   int64_t earliest = earliest_frame(result);
   bool is_late = earliest > time_of(self, piece, moment_ms(sampling, first));
   if (self->has_one_edit && !is_cut_up(self) && is_late && (earliest == INT64_MAX || self->has_passed_frames)) {
+    timeline before = *self;
     timeline_close(self);
     *self = open_following(self->file, true);
+    self->has_sets_among_frames |= before.has_sets_among_frames;
     return excerpt_free(result);
   }
-  if (!goes_on || is_cut_up(self)) result->end_ms = FFMIN(result->end_ms, find_end_ms(self, result, sampling.at_ms));
-
-  if (earliest == INT64_MAX) container_fail_corrupt(self->file, "it has no frame to show at that time");
-  int needed = 0;
-  for (int i = first; i < end && (i == first || moment_ms(sampling, i) < result->end_ms); i++) {
-    int index = on_screen_at(result, FFMAX(time_of(self, piece, moment_ms(sampling, i)), earliest));
-    int64_t pts = result->packets[index]->pts;
-    if (i == first || pts != result->wanted[result->wanted_count - 1].pts) {
-      result->wanted[result->wanted_count++] = want(self, piece, pts);
-    }
-    needed = FFMAX(needed, index + 1);
+  result->has_last_packet = !goes_on;
+  int needed = choose_wanted(self, result, sampling, first, end);
+  if (!self->plays_through) {
+    keep_packets(result, needed);
+    result->packets = realloc(result->packets, needed * sizeof *result->packets) ?: result->packets;
   }
-  if (sampling.follows_frames) limit_rate(result, sampling.per_second, FFMIN(result->end_ms, moment_ms(sampling, end)));
-  keep_packets(result, needed);
-  timeline_carry_sets(self, result->packets, needed);
-  result->packets = realloc(result->packets, needed * sizeof *result->packets) ?: result->packets;
+  timeline_carry_sets(self, result->packets, result->packet_count);
   return result;
 }
 
+static int count_looks(sampling sampling) { return FFMAX(1, (sampling.length_ms * looks_per_second(sampling) + 999) / 1000); }
+
+bool timeline_read_ahead(timeline *self, excerpt *excerpt) {
+  if (excerpt->packet_count == MAX_EXCERPT_PACKETS) fail_too_large(self);
+  AVPacket *packet = excerpt->has_last_packet ? NULL : read_packet(self);
+  excerpt->has_last_packet = packet == NULL;
+  if (packet != NULL) excerpt->packets[excerpt->packet_count++] = packet;
+  return packet != NULL;
+}
+
+static int count_shown_after(const excerpt *excerpt, int from, int64_t time) {
+  int count = 0;
+  for (int i = from; i < excerpt->packet_count; i++) count += is_visible(excerpt->packets[i]) && excerpt->packets[i]->pts > time;
+  return count;
+}
+
+bool timeline_move_on(timeline *self, excerpt *excerpt, sampling sampling, int *decoded) {
+  int dropped = 0, looks = count_looks(sampling);
+  int64_t on_screen = excerpt->wanted[excerpt->wanted_count - 1].pts, last = time_of(self, self->edits.pieces, moment_ms(sampling, looks - 1));
+  while (dropped < *decoded && excerpt->packets[dropped]->pts < on_screen) av_packet_free(&excerpt->packets[dropped++]);
+  *decoded -= dropped;
+  excerpt->packet_count -= dropped;
+  memmove((void *)excerpt->packets, (void *)(excerpt->packets + dropped), excerpt->packet_count * sizeof *excerpt->packets);
+
+  int later = count_shown_after(excerpt, 0, last);
+  while (later <= MAX_REORDERED_FRAMES && timeline_read_ahead(self, excerpt)) later += count_shown_after(excerpt, excerpt->packet_count - 1, last);
+  // Only the times are left of those that have been decoded.
+  if (needs_retiming(self, &(struct excerpt){excerpt->packets + *decoded, .packet_count = excerpt->packet_count - *decoded})) return false;
+  free(excerpt->wanted);
+  excerpt->wanted = allocate(looks, sizeof(wanted_frame));
+  excerpt->wanted_count = 0;
+  choose_wanted(self, excerpt, sampling, 0, looks);
+  return true;
+}
+
 excerpt *timeline_read_excerpt(timeline *self, sampling sampling) {
-  int looks = FFMAX(1, (sampling.length_ms * looks_per_second(sampling) + 999) / 1000);
+  self->plays_through &= !is_cut_up(self);
+  int looks = count_looks(sampling);
   excerpt *result = NULL, *last = NULL;
   for (int first = 0, end = 1; first < looks; first = end++) {
     const piece *piece = piece_at(self, moment_ms(sampling, first));

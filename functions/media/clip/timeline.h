@@ -20,7 +20,7 @@ typedef struct {
   int64_t latest;       // When the last frame that the demuxer gave is shown.
   int64_t declared_ms;  // How long the header says that the clip is, or 0.
   bool is_length_checked;
-  // Whether its first keyframe brings parameter sets. Searching every other clip for some would cost a read for each keyframe.
+  // Whether a keyframe that has been read, such as its first, brings parameter sets. Searching every other clip for some would cost a read for each keyframe.
   bool has_sets_among_frames;
   buffer parameters;    // The codec's latest parameters, if they have changed since the header.
   bool has_one_edit;
@@ -30,6 +30,10 @@ typedef struct {
   bool is_after_keyframe;
   bool has_clock_jumped;  // In a broadcast. Nothing beyond that place is read.
   bool has_passed_frames;  // That are shown, on the way to the latest keyframe.
+  // If it is set, it is called in place of reading an excerpt that begins far from its keyframe, and does not return.
+  void (*on_far_keyframe)(void);
+  // An excerpt then keeps all that was read for it, and nothing else may move the container. See timeline_move_on.
+  bool plays_through;
 } timeline;
 
 // The moments at which a viewer looks: `at_ms`, and then `per_second` times a second until `length_ms` has passed.
@@ -53,6 +57,7 @@ typedef struct excerpt {
   wanted_frame *wanted;  // Ascending.
   int wanted_count;
   int64_t end_ms;        // Where the next excerpt begins, or else where the sampling ends, or the clip if that is sooner.
+  bool has_last_packet;  // Of the clip.
   struct excerpt *next;  // If the sampling goes on into another piece.
 } excerpt;
 
@@ -66,6 +71,13 @@ int64_t timeline_ticks(const timeline *self, int64_t time);
 // These two fail the function if `at_ms` is past the clip's end.
 excerpt *timeline_read_excerpt(timeline *self, sampling sampling);
 excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms);
+
+// For a timeline that plays through. This adds the next packet to the excerpt, unless the clip has ended.
+bool timeline_read_ahead(timeline *self, excerpt *excerpt);
+
+// And this makes it the excerpt of a sampling that begins at its own last look or later. It drops some of its first `*decoded` packets, and
+// lowers that number. If it returns false, the excerpt is of no more use.
+bool timeline_move_on(timeline *self, excerpt *excerpt, sampling sampling, int *decoded);
 
 // For a caller that reads packets itself, from a keyframe on. Excerpts have been through this. See clip/parameter_carrying.h.
 void timeline_carry_sets(timeline *self, AVPacket **packets, int count);

@@ -104,11 +104,10 @@ buffer encode_segment(clip *source, segments parts, int number, int max_side, in
   return write_transport_stream(&video, &sound);
 }
 
-movie_part encode_part(clip *source, segments parts, int number, int max_side, double gain) {
-  clip_fix_planes_size(source, max_side);
-  stretch part = stretch_of_segment(clip_timeline(source), parts.cuts + number);
+movie_part encode_part(clip *source, timeline *times, segments parts, int number, int max_side, double gain) {
+  stretch part = stretch_of_segment(times, parts.cuts + number);
   choose_frames(source, part);
-  coded_track sound = aac_of_part(clip_timeline(source), part.start, part.end, number == parts.count - 1, gain);
+  coded_track sound = aac_of_part(times, part.start, part.end, number == parts.count - 1, gain);
   return (movie_part){encode_frames(source, part, (attempt){max_side, .most_bits = INT64_MAX, .is_part_of_file = true}), sound};
 }
 

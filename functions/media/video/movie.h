@@ -21,7 +21,8 @@ movie movie_of_excerpt(clip *source, sampling part, bool from_keyframe, int max_
 buffer encode_segment(clip *source, segments parts, int number, int max_side, int64_t peak_bit_rate);
 
 // A segment's frames and sound, for a file that is joined from all of them. A gain of 0 leaves the sound as it is.
-movie_part encode_part(clip *source, segments parts, int number, int max_side, double gain);
+// The source's size must be fixed. It gives only the frames, and `times` is its own timeline unless that plays through.
+movie_part encode_part(clip *source, timeline *times, segments parts, int number, int max_side, double gain);
 
 // The parts are those of segments_to_copy.
 buffer copy_segment(clip *source, segments parts, int number);

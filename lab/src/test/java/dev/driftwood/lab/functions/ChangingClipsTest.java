@@ -120,7 +120,6 @@ class ChangingClipsTest extends NumberedClips {
     }
 
     @Test
-    @ExpectedToFail(issue = "MPEG-4 Part 2 that changes its size is refused", with = "cannot be rebuilt")
     void mpeg4MayChangeItsSize() {
         bench.ffmpeg(square("160x96", "bt709", "tv") + "-c:v mpeg4 -bf 2 wide.ts");
         bench.ffmpeg(square("96x160", "bt709", "tv") + "-c:v mpeg4 -bf 2 tall.ts");
@@ -201,17 +200,32 @@ class ChangingClipsTest extends NumberedClips {
                 .isGreaterThan(24);
     }
 
-    @Test
-    @ExpectedToFail(issue = "Parameter sets that change once can be forgotten", with = "likeness to FFmpeg's")
-    void evenIfOnlyTheHeaderHasTheFirstOnes() {
-        recordWithSetsOnce("libx264 -profile:v baseline", "h264", "-crf 30");
+    private void recordWithFirstSetsOnlyInTheHeader(String encoder, String second) {
+        recordWithSetsOnce(encoder, "h264", second);
         String clip = new String(bench.read("once.mp4"), ISO_8859_1);
         // The first frame's two sets become filler.
         clip = clip.replaceFirst("(?s)(mdat\0\0\0.)g", "$1\u000C")
                 .replaceFirst("(?s)(mdat.{8,60}?\0\0\0.)h", "$1\u000C");
         bench.write("clip.mp4", clip.getBytes(ISO_8859_1));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Parameter sets that change once can be forgotten", with = "likeness to FFmpeg's")
+    void evenIfOnlyTheHeaderHasTheFirstOnes() {
+        recordWithFirstSetsOnlyInTheHeader("libx264 -profile:v baseline", "-crf 30");
 
         assertShowsFfmpegsFrame("clip.mp4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"libx264 -profile:v baseline", "libx264"})
+    void convertCarriesSuchSetsFromPartToPart(String encoder) {
+        recordWithFirstSetsOnlyInTheHeader(encoder, "-crf 30 -vf loop=2:150");
+
+        bench.runWorkflow("convert", "'source': 'b/clip.mp4', 'output': 'b/out.mp4', 'max_side': 128")
+                .printed();
+
+        assertThat(shownAt("out.mp4", 437).likenessDb(shownAt("clip.mp4", 437))).isGreaterThan(24);
     }
 
     @ParameterizedTest

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,13 +118,28 @@ class OneTimelineTest extends NumberedClips {
     }
 
     @Test
-    @ExpectedToFail(issue = "`probe` believes the length in a WebM's header", with = "the probed length")
     void norDoesItShortenAProbe() {
         recordWithAGuessOf(1500);
 
-        assertThat(probe("clip.webm").path("duration_ms").asInt())
-                .as("the probed length")
-                .isEqualTo(4000);
+        assertThat(probe("clip.webm").path("duration_ms").asInt()).isEqualTo(4000);
+    }
+
+    /** As a page does that patches a browser's recording, which has no cues. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1500, 3700})
+    void evenIfTheGuessIsClose(double lengthMs) {
+        bench.ffmpeg(NUMBERED + "-c:v libvpx -g 30 -live 1 -write_crc32 0 -metadata title=12345678 whole.webm");
+        // The title becomes the length.
+        bench.derive(
+                "whole.webm",
+                "clip.webm",
+                whole -> ByteBuffer.wrap(whole)
+                        .position(new String(whole, ISO_8859_1).indexOf("\173\251\210"))
+                        .put("\104\211\210".getBytes(ISO_8859_1))
+                        .putDouble(lengthMs)
+                        .array());
+
+        assertThat(probe("clip.webm").path("duration_ms").asInt()).isEqualTo(4000);
     }
 
     /** As a browser's recorder writes it. */
@@ -143,13 +157,5 @@ class OneTimelineTest extends NumberedClips {
         convert("clip.webm").printed();
 
         assertThat(framesOf("out.mp4")).hasSize(100);
-    }
-
-    @Test
-    @ExpectedToFail(issue = "`convert` refuses a long clip that has few keyframes", with = "too_large")
-    void aClipNeedsOnlyOneKeyframe() {
-        bench.ffmpeg("-f lavfi -i color=s=32x32:r=1000:d=21 -preset ultrafast -x264-params keyint=infinite screen.mp4");
-
-        assertThat(convert("screen.mp4").result().path("length_ms").asInt()).isEqualTo(21000);
     }
 }
