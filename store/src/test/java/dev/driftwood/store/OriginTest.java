@@ -282,9 +282,6 @@ class OriginTest extends OriginScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "An object that the origin deletes after it was copied stays",
-            with = "the copy that was left")
     void theCopyOfTheRestRemovesWhatTheOriginHasDeleted() {
         origin.put("cat", "meow");
         read("cat");

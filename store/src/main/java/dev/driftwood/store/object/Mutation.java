@@ -1,6 +1,7 @@
 package dev.driftwood.store.object;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.store.wire.OriginRecord;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -33,6 +34,9 @@ public sealed interface Mutation {
             return earlier.name();
         }
     }
+
+    /** Deletes this version if it is a copy from that origin, which then answers for the key again. */
+    record DropCopy(ObjectName name, long version, OriginRecord origin) implements Mutation {}
 
     /** Changes a version in place, so it keeps its number and its time. An empty value removes the attribute. */
     record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) implements Mutation {}

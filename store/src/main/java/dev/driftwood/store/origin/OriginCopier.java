@@ -183,6 +183,7 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
                 String resumedAt = progress.getCurrent().getToken();
                 try {
                     walk();
+                    dropStaleCopies();
                     endPass();
                 } catch (OriginFailure failure) {
                     await(uncounted::isEmpty);
@@ -279,6 +280,18 @@ final class OriginCopier implements PeriodicTask.Round, AutoCloseable {
                 return fetcher.fetchInBackground(bucket, origin, entry, reach);
             } finally {
                 fetches.release();
+            }
+        }
+
+        /** Only in the pass that would end the copy, since it costs another listing of both stores. */
+        private void dropStaleCopies() throws OriginFailure, InterruptedException {
+            CopyPass pass = progress.getCurrent();
+            var stale = new StaleCopies(node, origins, bucket, origin);
+            Optional<String> next = Optional.of(pass.getSweptThrough())
+                    .filter(_ -> pass.getFailed() == 0 && !pass.getFoundDifferences());
+            while (next.isPresent()) {
+                progress.getCurrentBuilder().setSweptThrough(next.get());
+                next = stale.dropSomeAfter(next.get(), this::countAndSave);
             }
         }
 

@@ -241,7 +241,8 @@ final class OriginFetcher {
             var put = new PutRequest(
                             name,
                             object.metadata(),
-                            earlier.<Condition>map(copy -> new Condition.VersionIs(
+                            earlier.filter(copy -> !copy.newest().getIsDeleteMarker())
+                                    .<Condition>map(copy -> new Condition.VersionIs(
                                             copy.newest().getNumber()))
                                     .orElse(Condition.ABSENT),
                             Map::of,

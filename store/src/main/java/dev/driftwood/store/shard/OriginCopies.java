@@ -63,7 +63,7 @@ record OriginCopies(ShardUpdate shard, Write write) {
     /** Nothing unless the write is a copy for which a place was kept. */
     Optional<WriteResult> fillPlace(KeyHead last) {
         long origin = write.getCopiedFrom();
-        return origin == 0 || !isOfTheFollowedOrigin()
+        return origin == 0 || write.hasDelete() || !isOfTheFollowedOrigin()
                 ? Optional.empty()
                 : OriginDeletes.displacedOf(shard.table(), origin, write.getNameBytes())
                         .map(place -> fill(place, last));

@@ -43,7 +43,9 @@ public final class OriginDeletes {
     /** A node that has yet to learn that the following has ended would copy the key again, so such a delete fences that node off. */
     static void note(Table table, Write delete) {
         SegmentRevision seen = delete.getAdmittedBy();
-        if (seen.getOrigin() != 0) {
+        if (delete.getCopiedFrom() != 0) {
+            return;
+        } else if (seen.getOrigin() != 0) {
             put(table, delete, displacedOf(table, seen.getOrigin(), delete.getNameBytes()));
         } else if (seen.getHadOrigin()) {
             WriteGuard.raiseFence(seen, table);

@@ -23,6 +23,7 @@ import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.Numbered;
+import dev.driftwood.store.wire.OriginRecord;
 import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.RoundName;
 import dev.driftwood.store.wire.RoundRows;
@@ -62,6 +63,9 @@ public final class WriteCommands {
                 ofVersion(id, to(name, Condition.PRESENT, now))
                         .setSetAttribute(
                                 Attribute.newBuilder().setName(attribute).setValue(value));
+            case Mutation.DropCopy(var name, long version, var origin) ->
+                asCopyFrom(
+                        origin, to(name, new Condition.VersionIs(version), now).setDelete(true));
             case Mutation.Delete delete ->
                 ofVersion(delete.versionId(), to(delete.name(), delete.condition(), now))
                         .setDelete(true);
@@ -99,16 +103,18 @@ public final class WriteCommands {
                 .ifPresent(copy ->
                         write.getCopyNoteBuilder().setMark(copy.origin()).addAllOwnAttributes(copy.ownAttributes()));
         request.copy().ifPresent(copy -> {
-            write.setCopiedFrom(copy.origin().getId())
-                    .setCopyNote(CopyNote.newBuilder()
-                            .setMark(copy.origin().getCopyMark())
-                            .setRequest(copy.origin().getRequest()));
+            var _ = asCopyFrom(copy.origin(), write);
             if (copy.origin().getFiresTriggers()) {
                 write.getNotifyBuilder().setWrittenMillis(now.toEpochMilli());
             }
         });
         request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
         return write;
+    }
+
+    private static Write.Builder asCopyFrom(OriginRecord origin, Write.Builder write) {
+        return write.setCopiedFrom(origin.getId())
+                .setCopyNote(CopyNote.newBuilder().setMark(origin.getCopyMark()).setRequest(origin.getRequest()));
     }
 
     private static long orNow(long millis, Instant now) {
