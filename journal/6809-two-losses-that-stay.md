@@ -12,7 +12,7 @@ It takes two lost disks, and damage beyond parity on the third. The newest copy 
 - **Rows that never change can,** which are the bytes of small objects. That [was built](2865-a-revival-salvages-a-damaged-copy.md), and [removed](3221-a-revival-chose-between-two-losses.md) as much code for a third fault. So this part has a fix, and it is not in the product.
 - **A copy that has lost a table** cannot tell which keys it had, so a key that is absent there may have been deleted or lost.
 
-Lost metadata [no longer blocks](6801-lost-metadata-blocked-its-key.md) the remedy, which is to delete such objects and restore them.
+The remedy is to delete such objects and restore them.
 
 ## A backup can hold half a commit
 

@@ -20,7 +20,6 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.wire.CopyPass;
 import dev.driftwood.store.wire.OriginRecord;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
