@@ -44,9 +44,22 @@ static uint32_t skip_of(const lane_tables *self, uint64_t word, int known_bits, 
   }
 }
 
+// Returns its step.
+static uint32_t fill_group(const lane_tables *self, uint64_t word, int8_t values[GROUP_VALUES]) {
+  for (uint32_t done = 0;;) {
+    uint64_t rest = word << (done & BIT_MASK);
+    const value_step *run = &self->runs[index_of(rest, VALUE_INDEX_BITS, true)];
+    uint32_t longer = done + run->step;
+    int16_t value = (rest >> run->shift) + run->bias;
+    if (longer >> COUNT_SHIFT > GROUP_VALUES || (longer & BIT_MASK) > GROUP_INDEX_BITS || value != (int8_t)value) return done;
+    values[(longer >> COUNT_SHIFT) - 1] = value;
+    done = longer;
+  }
+}
+
 static int bits_of(int index) { return index < 1 << VALUE_INDEX_BITS ? VALUE_INDEX_BITS : LONG_INDEX_BITS; }
 
-void lane_tables_fill(lane_tables *self) {
+void lane_tables_fill(lane_tables *self, bool keeps_values) {
   for (int index = 0; index < (1 << VALUE_INDEX_BITS) + LONG_ENTRIES; index++) {
     uint64_t word = word_of(index, VALUE_INDEX_BITS);
     symbol run = huffman_peek(self->run_code, word);
@@ -57,13 +70,8 @@ void lane_tables_fill(lane_tables *self) {
     symbol change = huffman_peek(self->change_code, word);
     self->changes[index] = value_step_of(coefficients_in(change) == 1 ? change : NO_SYMBOL, word, CHANGE_INDEX_BITS);
   }
-  for (int index = 0; index < 1 << SHORT_INDEX_BITS; index++) {
-    uint64_t word = word_of(index, SHORT_INDEX_BITS);
-    symbol next = huffman_peek(self->run_code, word);
-    value_step run = value_step_of(ends_block(next) ? NO_SYMBOL : next, word, SHORT_INDEX_BITS);
-    value_step nothing = {.bias = -index, .shift = 64 - SHORT_INDEX_BITS};
-    self->short_runs[index] = run.step == NO_STEP || (run.step & BIT_MASK) > MAX_SHORT_RUN_BITS ? nothing : run;
-  }
+  for (int index = 0; keeps_values && index < 1 << GROUP_INDEX_BITS; index++)
+    self->group_steps[index] = fill_group(self, word_of(index, GROUP_INDEX_BITS), self->groups[index]);
   for (int index = 0; index < 1 << ENDING_INDEX_BITS; index++)
     self->endings[index] = ending_of(self, word_of(index, ENDING_INDEX_BITS));
   for (int index = 0; index < 1 << SKIP_INDEX_BITS; index++)

@@ -4,9 +4,10 @@
 #include "picture/jpeg_huffman.h"
 #include "picture/vectors.h"
 
-// A load gives 57 bits: those of three symbols with their values, or of three skips and the long index of a fourth.
-enum { STEPS = 3, MAX_SHORT_RUN_BITS = 15, MAX_VALUE_STEP_BITS = 27, SHORT_SKIPS = 3, MAX_SHORT_SKIP_BITS = 13 };
-enum { SKIP_INDEX_BITS = 11, VALUE_INDEX_BITS = 11, SHORT_INDEX_BITS = 9, CHANGE_INDEX_BITS = 9, ENDING_INDEX_BITS = 10 };
+// A load gives 57 bits: those of three groups and a symbol with its value, or of three skips and the long index of a fourth.
+enum { SHORT_STEPS = 3, GROUP_INDEX_BITS = 10, MAX_VALUE_STEP_BITS = 57 - SHORT_STEPS * GROUP_INDEX_BITS };
+enum { MAX_SHORT_SKIP_BITS = 13, GROUP_VALUES = 8 };
+enum { SKIP_INDEX_BITS = 11, VALUE_INDEX_BITS = 11, CHANGE_INDEX_BITS = 9, ENDING_INDEX_BITS = 10 };
 
 // Long codes begin with ones. A table goes on with entries for them, by the bits that follow those ones.
 enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (LONG_INDEX_BITS - LONG_ONES) };
@@ -32,7 +33,9 @@ enum { MOST_LEFT = 7, MAX_ENDING_BITS = 14 };
 
 typedef struct {
   value_step changes[1 << CHANGE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
-  value_step short_runs[1 << SHORT_INDEX_BITS];  // At any other code, a step and a value of 0.
+  // A group is the next coefficients, zeros included, whose symbols and values lie within the index. It may be empty.
+  int8_t groups[1 << GROUP_INDEX_BITS][GROUP_VALUES];
+  uint32_t group_steps[1 << GROUP_INDEX_BITS];
   // A skip passes over every symbol whose code lies within the index. A short one is 0 at a symbol that is too long for it.
   uint32_t skips[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES], short_skips[1 << SKIP_INDEX_BITS];
   ending endings[1 << ENDING_INDEX_BITS];
@@ -49,5 +52,5 @@ INLINE uint32_t index_of(uint64_t word, int bits, bool may_be_long) {
   return may_be_long && __builtin_unpredictable(word >= ~(UINT64_MAX >> LONG_ONES)) ? long_index : index;
 }
 
-// Call it once the two codes are set.
-void lane_tables_fill(lane_tables *self);
+// Call it once the two codes are set, on tables that hold zeros.
+void lane_tables_fill(lane_tables *self, bool keeps_values);

@@ -57,42 +57,66 @@ static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, 
   return state;
 }
 
-INLINE void try_step(int lane, uint32_t tried[LANES], uint64_t words[LANES], uint32_t step) {
-  uint32_t before = cursors[lane].state, after = tried[lane] += step;
-  words[lane] <<= step & 63;
-  cursors[lane].state = __builtin_unpredictable((int32_t)after < 0) ? before : after;
+// During a round a lane's word stands still, and its state counts the bits from that word's start. So the state is also
+// what the word is shifted by, and is all that a lane needs a register for.
+typedef struct {
+  uint64_t word;
+  uint32_t start, state;
+} window;
+
+INLINE window open_window(int lane) {
+  uint32_t state = cursors[lane].state, start = state & 8 * (CHUNK_ROOM_BYTES - 1);
+  return (window){load8_big_endian(jpeg_chunk + start / 8), start, state - start};
 }
+
+INLINE uint64_t next_bits(const window *self) { return self->word << self->state % 64; }
+
+// Returns the state that the step leads to, which is negative if it was not taken.
+INLINE uint32_t try_step(int lane, window *self, uint32_t step) {
+  uint32_t tried = self->state + step;
+  cursors[lane].state = self->state = __builtin_unpredictable((int32_t)tried < 0) ? self->state : tried;
+  return tried;
+}
+
+INLINE void close_window(int lane, const window *self) { cursors[lane].state = self->start + self->state; }
 
 // Takes each lane as far as one load goes, without a branch. Returns whether any that is short of `goal` may go on.
 INLINE bool keep_values(const lane_tables *tables, uint32_t goal) {
-  uint32_t tried[LANES], least = UINT32_MAX;
-  uint64_t words[LANES];
-  UNROLLED (int i = 1; i <= STEPS; i++) {
+  window windows[LANES];
+  uint32_t least = UINT32_MAX;
+  UNROLLED (int i = 0; i < SHORT_STEPS; i++) {
     EACH_LANE {
-      if (i == 1) words[lane] = word_at(tried[lane] = cursors[lane].state);
-      const value_step *run = i == STEPS ? &tables->runs[index_of(words[lane], VALUE_INDEX_BITS, true)]
-                                         : &tables->short_runs[index_of(words[lane], SHORT_INDEX_BITS, false)];
-      int16_t value = (words[lane] >> run->shift) + run->bias;
-      try_step(lane, tried, words, run->step);
-      latest[lane][tried[lane] >> COUNT_SHIFT] |= value;
+      if (i == 0) windows[lane] = open_window(lane);
+      uint32_t index = index_of(next_bits(&windows[lane]), GROUP_INDEX_BITS, false);
+      wasm_v128_store(&latest[lane][(windows[lane].state >> COUNT_SHIFT) + 1], wasm_i16x8_load8x8(tables->groups[index]));
+      try_step(lane, &windows[lane], tables->group_steps[index]);
     }
   }
-  EACH_LANE least = least < tried[lane] ? least : tried[lane];
+  EACH_LANE {
+    uint64_t word = next_bits(&windows[lane]);
+    const value_step *run = &tables->runs[index_of(word, VALUE_INDEX_BITS, true)];
+    uint32_t tried = try_step(lane, &windows[lane], run->step);
+    close_window(lane, &windows[lane]);
+    latest[lane][tried >> COUNT_SHIFT] = (word >> run->shift) + run->bias;
+    least = least < tried ? least : tried;
+  }
   return least < goal;
 }
 
 // Likewise, up to the end of the block.
 INLINE bool skip_values(const lane_tables *tables) {
-  uint32_t tried[LANES], all = UINT32_MAX;
-  uint64_t words[LANES];
-  UNROLLED (int i = 0; i < SHORT_SKIPS; i++) {
+  window windows[LANES];
+  uint32_t all = UINT32_MAX;
+  UNROLLED (int i = 0; i < SHORT_STEPS; i++) {
     EACH_LANE {
-      if (i == 0) words[lane] = word_at(tried[lane] = cursors[lane].state);
-      try_step(lane, tried, words, tables->short_skips[index_of(words[lane], SKIP_INDEX_BITS, false)]);
+      if (i == 0) windows[lane] = open_window(lane);
+      try_step(lane, &windows[lane], tables->short_skips[index_of(next_bits(&windows[lane]), SKIP_INDEX_BITS, false)]);
     }
   }
-  EACH_LANE try_step(lane, tried, words, tables->skips[index_of(words[lane], VALUE_INDEX_BITS, true)]);
-  EACH_LANE all &= tried[lane];
+  EACH_LANE {
+    all &= try_step(lane, &windows[lane], tables->skips[index_of(next_bits(&windows[lane]), VALUE_INDEX_BITS, true)]);
+    close_window(lane, &windows[lane]);
+  }
   return (int32_t)all >= 0;
 }
 
@@ -195,8 +219,8 @@ static void refill(jpeg_scan *scan) {
   uint32_t stretch = (8 * scan->length - scan->used_bits) / LANES;
   if (stretch > units * lanes.unit_bits) stretch = units * lanes.unit_bits;
   if (stretch < MIN_LANE_UNITS * lanes.unit_bits) return;
-  if (!lanes.has_tables) lane_tables_fill(&brightness_tables);
-  if (!lanes.has_tables && lanes.blocks[1] > 0) lane_tables_fill(&colour_tables);
+  if (!lanes.has_tables) lane_tables_fill(&brightness_tables, lanes.most_block_values > 1);
+  if (!lanes.has_tables && lanes.blocks[1] > 0) lane_tables_fill(&colour_tables, lanes.most_block_values > 1);
   lanes.has_tables = true;
 
   read_ahead(scan->used_bits, stretch, 8 * scan->length, most_units);
