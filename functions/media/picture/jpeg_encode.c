@@ -10,7 +10,7 @@
 #include "picture/planes.h"
 
 enum { FRAME_MARKER = 0xC0, CODES_MARKER = 0xC4, START_MARKER = 0xD8, SCAN_MARKER = 0xDA, STEPS_MARKER = 0xDB };
-enum { BAND_ROWS = 2 * DCTSIZE };
+enum { BAND_ROWS = 2 * DCTSIZE, MAX_UNIT_BLOCKS = 6, BATCH_UNITS = MAX_ADDED_BLOCKS / MAX_UNIT_BLOCKS };
 
 const picture_encoder JPEG_ENCODER = {"jpeg", "image/jpeg", DEFAULT_QUALITY, .encode = jpeg_encode};
 
@@ -20,9 +20,7 @@ typedef struct {
   int width, height, planes;
   int unit_side;  // Twice a block's if the colours are halved.
   size_t stride;
-  uint8_t *bands, *unescaped;  // The samples and the codes of one row of units.
-  bit_writer bits;
-  int averages[RGB];
+  uint8_t *bands;  // The samples of one row of units.
   buffer encoded;
 } jpeg_writer;
 
@@ -63,7 +61,6 @@ static jpeg_writer writer_new(int width, int height, int planes, int quality, bo
                       .unit_side = planes == RGB && halves_colour ? 2 * DCTSIZE : DCTSIZE};
   self.stride = cache_friendly_stride(width + BAND_ROWS);
   self.bands = dw_alloc(RGB * BAND_ROWS * self.stride);
-  self.unescaped = allocate(RGB * self.stride / DCTSIZE, MAX_WRITTEN_BLOCK_BYTES);
   jpeg_errors errors;
   struct jpeg_compress_struct jpeg = {.err = jpeg_errors_init(&errors, "the output")};
   jpeg_create_compress(&jpeg);
@@ -71,7 +68,7 @@ static jpeg_writer writer_new(int width, int height, int planes, int quality, bo
   jpeg_set_defaults(&jpeg);
   jpeg_set_quality(&jpeg, quality, TRUE);
   write_headers(&self, &jpeg);
-  jpeg_block_tables_take(&jpeg);
+  jpeg_blocks_start(&jpeg);
   jpeg_destroy_compress(&jpeg);
   return self;
 }
@@ -86,40 +83,25 @@ static const uint8_t *row_or_last(const picture *from, int y) {
   return picture_row(from, y < from->height ? y : from->height - 1);
 }
 
-static void append_escaped(buffer *encoded, const uint8_t *from, const uint8_t *end) {
-  uint8_t *to = buffer_reserve(encoded, 2 * (end - from));
-  while (from < end) {
-    size_t copied = copy_until_escape(to, from, end - from - 1);
-    to += copied;
-    from += copied;
-    if ((*to++ = *from++) == ESCAPE) *to++ = 0;
-  }
-  encoded->length = to - encoded->bytes;
-}
-
 static void write_bands(jpeg_writer *self, int top) {
   int side = self->unit_side;
-  self->bits.next = self->unescaped;
   for (int left = 0, unit = 0; left < self->width; left += side, unit++) {
     for (int y = 0; y < side; y += DCTSIZE) {
       for (int x = left; x < left + side; x += DCTSIZE) {
         const uint8_t *samples = x < self->width && top + y < self->height ? band_row(self, 0, y) + x : NULL;
-        jpeg_write_block(&self->bits, samples, self->stride, false, &self->averages[0]);
+        jpeg_blocks_add(samples, self->stride, 0);
       }
     }
-    for (int c = 1; c < self->planes; c++) {
-      jpeg_write_block(&self->bits, band_row(self, c, 0) + unit * DCTSIZE, self->stride, true, &self->averages[c]);
-    }
+    for (int c = 1; c < self->planes; c++) jpeg_blocks_add(band_row(self, c, 0) + unit * DCTSIZE, self->stride, c);
+    if ((unit + 1) % BATCH_UNITS == 0) jpeg_blocks_write(&self->encoded);
   }
-  if (top + side >= self->height) bits_put(&self->bits, 0x7F, 7);
-  append_escaped(&self->encoded, self->unescaped, self->bits.next);
+  jpeg_blocks_write(&self->encoded);
 }
 
 static buffer writer_finish(jpeg_writer *self) {
+  jpeg_blocks_finish(&self->encoded);
   APPEND(&self->encoded, ESCAPE, JPEG_EOI);
-  jpeg_block_tables_drop();
   free(self->bands);
-  free(self->unescaped);
   return self->encoded;
 }
 

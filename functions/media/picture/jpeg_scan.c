@@ -48,20 +48,31 @@ static void look_for_hole(jpeg_scan *self) {
   }
 }
 
+// Takes what the input holds before any marker, and leaves room for one more byte. It calls nothing that may pause.
+static __attribute__((noinline)) void take_plain_bytes(jpeg_scan *self) {
+  struct jpeg_source_mgr *input = self->jpeg->src;
+  size_t room = CHUNK_BYTES - 1 - self->length, held = input->bytes_in_buffer;
+  const uint8_t *from = input->next_input_byte, *end = from + (held < room ? held : room);
+  uint8_t *to = jpeg_chunk + self->length;
+  for (;; from += 2, *to++ = ESCAPE) {
+    size_t copied = copy_until_escape(to, from, end - from);
+    to += copied;
+    from += copied;
+    if (end - from < 2 || from[1] != 0) break;
+  }
+  self->length = to - jpeg_chunk;
+  input->bytes_in_buffer -= from - input->next_input_byte;
+  input->next_input_byte = from;
+}
+
 static void top_up(jpeg_scan *self) {
   look_for_hole(self);
   size_t used = self->used_bits / 8, dropped = used > ENDING_BYTES ? used - ENDING_BYTES : 0;
   self->length -= dropped;
   memmove(jpeg_chunk, jpeg_chunk + dropped, self->length);
   self->used_bits -= 8 * dropped;
-  struct jpeg_source_mgr *input = self->jpeg->src;
   while (self->marker == 0 && self->length < CHUNK_BYTES) {
-    size_t room = CHUNK_BYTES - 1 - self->length, held = input->bytes_in_buffer;
-    size_t copied = copy_until_escape(jpeg_chunk + self->length, input->next_input_byte, held < room ? held : room);
-    self->length += copied;
-    input->next_input_byte += copied;
-    input->bytes_in_buffer -= copied;
-
+    take_plain_bytes(self);
     int byte = next_byte(self);
     if (byte == END_OF_FILE) self->marker = END_OF_FILE;
     if (byte == ESCAPE) {

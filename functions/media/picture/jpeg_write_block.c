@@ -4,119 +4,153 @@
 #include <string.h>
 
 #include "picture/jpeg_blocks.h"
-#include "picture/vectors.h"
+#include "picture/jpeg_escapes.h"
+#include "picture/jpeg_quantise.h"
 
-// The values between the transform's two passes have 3 bits of fraction.
-enum { KEPT_BITS = 3, END_OF_BLOCK = 0x00, SIXTEEN_ZEROS = 0xF0, QUARTERS = DCTSIZE2 / VECTOR_BYTES };
+enum { KINDS = 2, RUNS = 16, BYTE_VALUES = 256, QUARTERS = DCTSIZE2 / VECTOR_BYTES, MAX_CODED_BLOCK_BYTES = 256 };
 
-// At a fixed address, where look-ups need no bounds checks. Frequency (u, v) is at 8 * u + v.
+// Bits to write, above the 6 that give their number. In a table of symbols they leave room for the value.
+typedef uint32_t code;
+enum { LENGTH_BITS = 6, NO_CODE = 0 };
+
+// Writes without escapes, and stores up to 8 bytes beyond `length`.
+typedef struct {
+  uint64_t word;
+  uint32_t length, count;  // The count is of the word's low bits, which do not fill a byte yet.
+} bit_writer;
+
+// All is at fixed addresses, where a masked index needs no bounds check.
 static struct {
+  quantiser quantisers[KINDS];
+  code changes[KINDS][BYTE_VALUES], runs[KINDS][BYTE_VALUES];
+  code whole_runs[KINDS][BYTE_VALUES][RUNS];  // With the value, by its byte. Those that may be clamped have NO_CODE.
+  uint8_t places[DCTSIZE2];                   // By the order of the file.
+  uint8_t swizzles[QUARTERS][DCTSIZE2];       // The same within each quarter of a block. One elsewhere selects nothing.
+
+  int16_t levels[MAX_ADDED_BLOCKS][DCTSIZE2];
+  uint8_t clamped[MAX_ADDED_BLOCKS][DCTSIZE2];  // The same as signed bytes, in the order of the file.
   struct {
-    float inverse_steps[DCTSIZE2];
-    uint32_t changes[256], runs[256];  // A code with room for its value, above 5 bits that give the length of both.
-  } kinds[2];
-  uint8_t places[DCTSIZE2];              // By the order of the file.
-  uint8_t swizzles[QUARTERS][DCTSIZE2];  // The same within each quarter of a block. One elsewhere selects nothing.
-  int16_t levels[256];
-} tables;
+    uint64_t nonzeros;  // A bit for each level but the average, in that order.
+    int change, kind;
+  } blocks[MAX_ADDED_BLOCKS];
+  uint32_t added;
+  int averages[MAX_COMPS_IN_SCAN];
 
-static void take_codes(uint32_t codes[256], const JHUFF_TBL *table) {
+  bit_writer bits;
+  uint8_t unescaped[MAX_ADDED_BLOCKS * MAX_CODED_BLOCK_BYTES + sizeof(uint64_t)];
+} coder;
+
+static void take_codes(code codes[BYTE_VALUES], const JHUFF_TBL *table) {
   const uint8_t *symbol = table->huffval;
-  for (uint32_t length = 1, code = 0; length < sizeof table->bits; length++, code *= 2) {
+  for (uint32_t length = 1, next = 0; length < sizeof table->bits; length++, next *= 2) {
     for (int i = 0; i < table->bits[length]; i++, symbol++)
-      codes[*symbol] = code++ << *symbol % 16 << 5 | (length + *symbol % 16);
+      codes[*symbol] = next++ << *symbol % 16 << LENGTH_BITS | (length + *symbol % 16);
   }
 }
 
-void jpeg_block_tables_take(j_compress_ptr jpeg) {
-  memset(tables.swizzles, 0x80, sizeof tables.swizzles);
+INLINE code code_of(const code codes[BYTE_VALUES], unsigned zeros, int value) {
+  unsigned size = 31 - __builtin_clz(2 * abs(value) + 1);
+  return codes[(uint8_t)(16 * zeros + size)] | ((value - (value < 0)) & ((1u << size) - 1)) << LENGTH_BITS;
+}
+
+void jpeg_blocks_start(j_compress_ptr jpeg) {
+  memset(coder.swizzles, 0x80, sizeof coder.swizzles);
   for (int k = 0; k < DCTSIZE2; k++) {
-    int place = tables.places[k] = ZIGZAG[k] % DCTSIZE * DCTSIZE + ZIGZAG[k] / DCTSIZE;
-    tables.swizzles[place / VECTOR_BYTES][k] = place % VECTOR_BYTES;
-    for (int kind = 0; kind < 2; kind++) {
-      int step = jpeg->quant_tbl_ptrs[kind]->quantval[ZIGZAG[k]];
-      tables.kinds[kind].inverse_steps[place] = 1.0f / (step << (COSINE_BITS + KEPT_BITS));
-    }
+    int place = coder.places[k] = ZIGZAG[k] % DCTSIZE * DCTSIZE + ZIGZAG[k] / DCTSIZE;
+    coder.swizzles[place / VECTOR_BYTES][k] = place % VECTOR_BYTES;
   }
-  for (int kind = 0; kind < 2; kind++) {
-    take_codes(tables.kinds[kind].changes, jpeg->dc_huff_tbl_ptrs[kind]);
-    take_codes(tables.kinds[kind].runs, jpeg->ac_huff_tbl_ptrs[kind]);
-  }
-}
-
-// Zeros do not travel.
-void jpeg_block_tables_drop(void) { memset(&tables, 0, sizeof tables); }
-
-// Transforms each column, into the left and right halves of rows of 32 bits. Samples that mirror each other share their
-// products.
-INLINE void transform_columns(const v128_t rows[DCTSIZE], v128_t sums[DCTSIZE][2]) {
-  UNROLLED (int u = 0; u < DCTSIZE; u++) {
-    v128_t folded[DCTSIZE / 2];
-    UNROLLED (int x = 0; x < DCTSIZE / 2; x++) {
-      folded[x] =
-          u % 2 ? wasm_i16x8_sub(rows[x], rows[DCTSIZE - 1 - x]) : wasm_i16x8_add(rows[x], rows[DCTSIZE - 1 - x]);
-    }
-    UNROLLED (int half = 0; half < 2; half++) {
-      sums[u][half] = wasm_i32x4_add(weigh(half, folded[0], cosine(DCTSIZE, 0, u), folded[1], cosine(DCTSIZE, 1, u)),
-                                     weigh(half, folded[2], cosine(DCTSIZE, 2, u), folded[3], cosine(DCTSIZE, 3, u)));
+  for (int kind = 0; kind < KINDS; kind++) {
+    quantiser_init(&coder.quantisers[kind], jpeg->quant_tbl_ptrs[kind]->quantval);
+    take_codes(coder.changes[kind], jpeg->dc_huff_tbl_ptrs[kind]);
+    take_codes(coder.runs[kind], jpeg->ac_huff_tbl_ptrs[kind]);
+    for (int value = INT8_MIN + 1; value < INT8_MAX; value++) {
+      for (int zeros = 0; zeros < RUNS; zeros++)
+        coder.whole_runs[kind][(uint8_t)value][zeros] = code_of(coder.runs[kind], zeros, value);
     }
   }
 }
 
-INLINE v128_t quantise(v128_t sums, const float *inverse_steps) {
-  v128_t levels = wasm_f32x4_mul(wasm_f32x4_convert_i32x4(sums), wasm_v128_load(inverse_steps));
-  return wasm_i32x4_relaxed_trunc_f32x4(wasm_f32x4_nearest(levels));
-}
-
-// Sets the levels, and returns a bit for each that is not zero, in the order of the file.
-INLINE uint64_t transform(const uint8_t *samples, size_t stride, const float *inverse_steps) {
-  enum { SHIFT = COSINE_BITS - KEPT_BITS, MID_GREY = 128 };
-  v128_t rows[DCTSIZE], sums[DCTSIZE][2], half = wasm_i32x4_splat(1 << (SHIFT - 1));
-  UNROLLED (int y = 0; y < DCTSIZE; y++) {
-    rows[y] = wasm_i16x8_sub(wasm_u16x8_load8x8(samples + y * stride), wasm_i16x8_splat(MID_GREY));
-  }
-  transform_columns(rows, sums);
-  UNROLLED (int v = 0; v < DCTSIZE; v++) {
-    rows[v] = shift_and_narrow(wasm_i32x4_add(sums[v][0], half), wasm_i32x4_add(sums[v][1], half), SHIFT);
-  }
-  transpose(rows, DCTSIZE);
-  transform_columns(rows, sums);
-  UNROLLED (int u = 0; u < DCTSIZE; u++, inverse_steps += DCTSIZE) {
-    rows[u] =
-        wasm_i16x8_narrow_i32x4(quantise(sums[u][0], inverse_steps), quantise(sums[u][1], inverse_steps + DCTSIZE / 2));
-    wasm_v128_store(tables.levels + u * DCTSIZE, rows[u]);
-  }
+// Returns a bit for each level that is not zero.
+INLINE uint64_t store_block(uint32_t block, const v128_t rows[DCTSIZE]) {
   uint64_t zeros = 0;
+  UNROLLED (int u = 0; u < DCTSIZE; u++) wasm_v128_store(coder.levels[block] + u * DCTSIZE, rows[u]);
   UNROLLED (int k = 0; k < DCTSIZE2; k += VECTOR_BYTES) {
     v128_t ordered = wasm_i8x16_splat(0);
     UNROLLED (int i = 0; i < QUARTERS; i++) {
       v128_t quarter = wasm_i8x16_narrow_i16x8(rows[2 * i], rows[2 * i + 1]);
-      ordered = wasm_v128_or(ordered, wasm_i8x16_relaxed_swizzle(quarter, wasm_v128_load(tables.swizzles[i] + k)));
+      ordered = wasm_v128_or(ordered, wasm_i8x16_relaxed_swizzle(quarter, wasm_v128_load(coder.swizzles[i] + k)));
     }
+    wasm_v128_store(coder.clamped[block] + k, ordered);
     zeros |= (uint64_t)wasm_i8x16_bitmask(wasm_i8x16_eq(ordered, wasm_i8x16_splat(0))) << k;
   }
   return ~zeros;
 }
 
-INLINE void put_symbol(bit_writer *out, const uint32_t codes[256], unsigned zeros, int value) {
-  unsigned size = 31 - __builtin_clz(2 * abs(value) + 1), code = codes[(uint8_t)(16 * zeros + size)];
-  bits_put(out, code >> 5 | ((value - (value < 0)) & ((1u << size) - 1)), code % 32);
+void jpeg_blocks_add(const uint8_t *samples, size_t stride, int plane) {
+  uint32_t block = coder.added++ % MAX_ADDED_BLOCKS;
+  int kind = plane > 0, *last_average = &coder.averages[(unsigned)plane % MAX_COMPS_IN_SCAN], average = *last_average;
+  uint64_t nonzeros = 0;
+  if (samples != NULL) {
+    v128_t rows[DCTSIZE];
+    quantise_block(&coder.quantisers[kind], samples, stride, rows);
+    nonzeros = store_block(block, rows) & ~1ull;
+    average = wasm_i16x8_extract_lane(rows[0], 0);
+  }
+  coder.blocks[block] = (typeof(*coder.blocks)){nonzeros, average - *last_average, kind};
+  *last_average = average;
 }
 
-void jpeg_write_block(bit_writer *writer, const uint8_t *samples, size_t stride, bool is_colour, int *last_average) {
-  const uint32_t *runs = tables.kinds[is_colour].runs;
-  uint64_t left = samples == NULL ? 0 : transform(samples, stride, tables.kinds[is_colour].inverse_steps) & ~1ull;
-  int average = samples == NULL ? *last_average : tables.levels[0];
-  bit_writer out = *writer;
-  put_symbol(&out, tables.kinds[is_colour].changes, 0, average - *last_average);
-  unsigned done = 1;
-  for (; left != 0; left &= left - 1) {
-    unsigned k = __builtin_ctzll(left);
-    for (; __builtin_expect(k - done >= 16, false); done += 16) put_symbol(&out, runs, SIXTEEN_ZEROS / 16, 0);
-    put_symbol(&out, runs, k - done, tables.levels[tables.places[k]]);
+INLINE void put(bit_writer *self, code next) {
+  uint32_t length = next % (1 << LENGTH_BITS);
+  self->word = self->word << length | next >> LENGTH_BITS;
+  self->count += length;
+  store8(coder.unescaped + self->length % (MAX_ADDED_BLOCKS * MAX_CODED_BLOCK_BYTES),
+         __builtin_bswap64(self->word << -self->count % 64));
+  self->length += self->count / 8;
+  self->count %= 8;
+}
+
+INLINE void code_block(bit_writer *out, uint32_t block) {
+  uint32_t kind = (uint32_t)coder.blocks[block].kind % KINDS, done = 1;
+  const code *runs = coder.runs[kind], *whole_runs = *coder.whole_runs[kind];
+  put(out, code_of(coder.changes[kind], 0, coder.blocks[block].change));
+  for (uint64_t left = coder.blocks[block].nonzeros; left != 0; left &= left - 1) {
+    uint32_t k = __builtin_ctzll(left), zeros = k - done;
+    code next = whole_runs[coder.clamped[block][k] * RUNS + zeros % RUNS];
+    if (__builtin_expect(zeros >= RUNS || next == NO_CODE, false)) {
+      for (; zeros >= RUNS; zeros -= RUNS) put(out, code_of(runs, RUNS - 1, 0));
+      next = code_of(runs, zeros, coder.levels[block][coder.places[k]]);
+    }
+    put(out, next);
     done = k + 1;
   }
-  if (done < DCTSIZE2) put_symbol(&out, runs, END_OF_BLOCK, 0);
-  *writer = out;
-  *last_average = average;
+  if (done < DCTSIZE2) put(out, code_of(runs, 0, 0));
+}
+
+static __attribute__((noinline)) void code_blocks(void) {
+  bit_writer out = coder.bits;
+  for (uint32_t block = 0; block < coder.added; block++) code_block(&out, block % MAX_ADDED_BLOCKS);
+  coder.bits = out;
+  coder.added = 0;
+}
+
+void jpeg_blocks_write(buffer *encoded) {
+  code_blocks();
+  const uint8_t *from = coder.unescaped, *end = from + coder.bits.length;
+  uint8_t *to = buffer_reserve(encoded, 2 * (end - from));
+  while (from < end) {
+    size_t copied = copy_until_escape(to, from, end - from - 1);
+    to += copied;
+    from += copied;
+    if ((*to++ = *from++) == ESCAPE) *to++ = 0;
+  }
+  encoded->length = to - encoded->bytes;
+  coder.bits.length = 0;
+}
+
+void jpeg_blocks_finish(buffer *to) {
+  put(&coder.bits, 0x7F << LENGTH_BITS | 7);
+  jpeg_blocks_write(to);
+  // Zeros do not travel.
+  memset(&coder, 0, sizeof coder);
 }
