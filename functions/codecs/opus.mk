@@ -4,11 +4,9 @@ SOURCES := $(OPUS_SOURCES) $(OPUS_SOURCES_FLOAT) $(CELT_SOURCES) $(SILK_SOURCES)
 HEADERS := $(wildcard include/*.h)
 KERNELS := $(dir $(firstword $(MAKEFILE_LIST)))sound
 FLAGS := -Iinclude -Icelt -Isilk -Isilk/float -DOPUS_BUILD -DVAR_ARRAYS -DHAVE_LRINTF -DFLOAT_APPROX \
-  -include $(KERNELS)/opus_search.h -include $(KERNELS)/opus_filters.h
+  -include $(KERNELS)/opus_search.h -include $(KERNELS)/opus_filters.h -include $(KERNELS)/opus_transients.h
 include plain.mk
 
-# Opus has no way to override these, so their calls are renamed.
 $(SOURCES:.c=.o): | uses_vectors
 uses_vectors:
-	sed -i -E '/^ /{s/\bhaar1\(/sum_and_differ(/; s/\bcelt_fir5\(/filter_by_five(/; s/\bl1_metric\(/biased_sum_of_sizes(/}' \
-	  celt/bands.c celt/celt_encoder.c celt/pitch.c && touch $@
+	sed -i -E -f $(KERNELS)/opus_calls.sed celt/bands.c celt/celt_encoder.c celt/pitch.c && touch $@

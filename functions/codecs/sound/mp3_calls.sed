@@ -1,14 +1,13 @@
 # Has LAME call the kernels in this folder in place of its own loops.
 
-/^quantize_xrpow(/,/^}/ {
-  s/quantize_lines_xrpow(/quantize_lines(adj43, /
-  s/quantize_lines_xrpow_01(/quantize_faint_lines(/
-}
+/^ *quantize_xrpow(xr,/c quantize_lines(xr, gi->max_nonzero_coeff + 1, IPOW20(gi->global_gain), ix); \
+  memset(ix + gi->max_nonzero_coeff + 1, 0, (575 - gi->max_nonzero_coeff) * sizeof *ix);
 s/= ix_max(/= highest_level(/
 /^count_bit_ESC(/,/^}/ {
   /^    do {/,/^    } while/c sum = count_with_escapes(ix, end, largetbl, linbits);
 }
 /^noquant_count_bits(/,/^}/ {
+  s/for (; i > 1; i -= 2)/for (i = skip_zeros(ix, i); i > 1; i -= 2)/
   /for (; i > 3; i -= 4)/,/^    }/c i = count_quadruples(ix, i, t32l, &a1, &a2);
 }
 /^init_xrpow_core_c(/,/^}/ {

@@ -3,25 +3,19 @@
 
 #include "mp3_vectors.h"
 
-// The table of roundings follows the first terms of a series to within 0.00002, from its fifth entry on.
-static inline v128_t quantized(four_floats scaled, v128_t first_roundings) {
-  v128_t whole = wasm_i32x4_relaxed_trunc_f32x4((v128_t)scaled);
-  v128_t listed = wasm_i8x16_relaxed_swizzle(first_roundings, (whole & 3) * 0x04040404 + 0x03020100);
-  four_floats computed = 0.5f - 1.0f / 24 / (__builtin_convertvector(whole, four_floats) + 0.5f);
-  return wasm_i32x4_relaxed_trunc_f32x4((v128_t)(scaled + where(whole < 4, (four_floats)listed, computed)));
-}
-
-static inline void quantize_lines(const float *roundings, unsigned count, float scale, const float *lines, int *to) {
-  v128_t first = wasm_v128_load(roundings);
-  for (unsigned i = 0; i < count / 4; i++, lines += 4, to += 4) wasm_v128_store(to, quantized(FOUR(lines) * scale, first));
-  if (count & 2) wasm_v128_store64_lane(to, quantized(two_at(lines) * scale, first), 0);
-}
-
-// For lines that are known to come to 0 or 1.
-static inline void quantize_faint_lines(unsigned count, float scale, const float *lines, int *to) {
-  float least = (1.0f - 0.4054f) / scale;
-  for (unsigned i = 0; i < count / 4; i++, lines += 4, to += 4) wasm_v128_store(to, -(FOUR(lines) >= least));
-  if (count & 2) wasm_v128_store64_lane(to, -(two_at(lines) >= least), 0);
+// LAME rounds up a little after each half, by a table. This fraction gives the same thresholds to within 0.0001. Adding a
+// large number rounds without a branch, so the engine makes its widest vectors of the loop. That is cheaper than finding
+// out which bands have not changed.
+static inline void quantize_lines(const float *lines, int count, float scale, int *to) {
+  const float rounder = 0x1p23f;
+  for (int i = 0; i < count; i++) {
+    float scaled = lines[i] * scale, size = scaled > 0.5f ? scaled : 0.5f;
+    union {
+      float number;
+      int bits;
+    } rounded = {size - size / (24 * size * size - 2.2f) + rounder};
+    to[i] = rounded.bits & 0x3FFF;
+  }
 }
 
 // Returns the sum of the lines' magnitudes. Their count may be odd.
@@ -70,9 +64,31 @@ static inline int highest_level(const int *levels, const int *end) {
   return highest[0] > highest[1] ? highest[0] : highest[1];
 }
 
+// Goes down from the end while sixteen levels are all 0, and returns where that stops.
+static inline int skip_zeros(const int *levels, int end) {
+  for (; end >= 16; end -= 16) {
+    const int *from = levels + end - 16;
+    if (wasm_v128_any_true(wasm_v128_load(from) | wasm_v128_load(from + 4) | wasm_v128_load(from + 8) | wasm_v128_load(from + 12))) break;
+  }
+  return end;
+}
+
 // Goes down from the end while four levels are all 0 or 1, and returns where that stops. The bits are those of both tables.
 static inline int count_quadruples(const int *levels, int end, const unsigned char *lengths, int *coded_bits, int *plain_bits) {
-  int coded = 0, ones = 0, at = end;
+  const v128_t all_lengths = wasm_v128_load(lengths), digits = wasm_i32x4_splat(0x01020408), only_first = wasm_i32x4_splat(0x80808000);
+  v128_t coded_sums = {0}, one_sums = {0};
+  int at = end;
+  for (; at >= 16; at -= 16) {
+    const int *from = levels + at - 16;
+    v128_t bytes = wasm_i8x16_narrow_i16x8(wasm_i16x8_narrow_i32x4(wasm_v128_load(from), wasm_v128_load(from + 4)),
+                                           wasm_i16x8_narrow_i32x4(wasm_v128_load(from + 8), wasm_v128_load(from + 12)));
+    if (wasm_v128_any_true(bytes & ~0x01010101)) break;
+    v128_t patterns = wasm_i32x4_relaxed_dot_i8x16_i7x16_add(digits, bytes, only_first);
+    coded_sums += wasm_i8x16_relaxed_swizzle(all_lengths, patterns);
+    one_sums += bytes;
+  }
+  int coded = sum_of_integers(coded_sums);
+  int ones = sum_of_integers(wasm_u32x4_extadd_pairwise_u16x8(wasm_u16x8_extadd_pairwise_u8x16(one_sums)));
   for (; at > 3; at -= 4) {
     v128_t four = wasm_v128_load(levels + at - 4);
     if (wasm_v128_any_true(four & ~1)) break;

@@ -24,6 +24,11 @@ static inline float sum_of(four_floats a) {
   return a[0] + a[1];
 }
 
+static inline int sum_of_integers(v128_t a) {
+  a += __builtin_shufflevector(a, a, 2, 3, 2, 3);
+  return a[0] + a[1];
+}
+
 static inline float largest_of(four_floats a) {
   a = larger(a, reversed(a));
   return larger(a, __builtin_shufflevector(a, a, 1, 0, 3, 2))[0];
