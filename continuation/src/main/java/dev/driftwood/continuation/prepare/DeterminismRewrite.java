@@ -1,22 +1,21 @@
 package dev.driftwood.continuation.prepare;
 
+import static dev.driftwood.wasm.binary.Consumers.UNKNOWN;
 import static dev.driftwood.wasm.binary.Opcodes.LOCAL_GET;
 import static dev.driftwood.wasm.binary.Opcodes.LOCAL_SET;
 import static dev.driftwood.wasm.binary.Opcodes.LOCAL_TEE;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.Consumers;
 import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.FloatOperations;
 import dev.driftwood.wasm.binary.FunctionEncoder;
-import dev.driftwood.wasm.binary.LaneType;
 import dev.driftwood.wasm.binary.ModuleDeclarations;
 import dev.driftwood.wasm.binary.Opcodes;
 import dev.driftwood.wasm.binary.TypedInstruction;
 import dev.driftwood.wasm.binary.ValueType;
-import dev.driftwood.wasm.binary.VectorOpcode;
-import dev.driftwood.wasm.binary.VectorOpcodes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import run.endive.wasm.types.OpCode;
 
 /**
@@ -40,24 +38,6 @@ import run.endive.wasm.types.OpCode;
  * local count, and what it last put into the local is made canonical after it. So a sum pays once, and not on every turn.
  */
 final class DeterminismRewrite {
-    private static final String SCALAR_ARITHMETIC =
-            "F(32|64)_(ADD|SUB|MUL|DIV|MIN|MAX|SQRT|CEIL|FLOOR|TRUNC|NEAREST|DEMOTE_F64|PROMOTE_F32)";
-    private static final String VECTOR_ARITHMETIC =
-            "ADD|SUB|MUL|DIV|FMIN|FMAX|SQRT|CEIL|FLOOR|TRUNC|NEAREST|DEMOTE_ZERO|PROMOTE_LOW|RELAXED_N?MADD";
-
-    /** The format of the floats that each of these instructions makes. */
-    private static final Map<Integer, ValueType> ARITHMETIC =
-            formats(SCALAR_ARITHMETIC, shape -> shape.results().getFirst(), VectorOpcode::lanes, VECTOR_ARITHMETIC);
-
-    /** The format of the floats that each of these reads, without telling one NaN from another. */
-    private static final Map<Integer, ValueType> ARITHMETIC_AND_TESTS = formats(
-            SCALAR_ARITHMETIC + "|F(32|64)_(EQ|NE|LT|GT|LE|GE)|I(32|64)_TRUNC_.*",
-            shape -> shape.parameters().getFirst(),
-            VectorOpcode::operandLanes,
-            VECTOR_ARITHMETIC + "|EQ|NE|LT|GT|LE|GE|.*TRUNC.*");
-
-    private static final int UNKNOWN = -1;
-
     private final List<TypedInstruction> instructions;
 
     /** For each instruction, the only one that takes its result, if that is known. */
@@ -71,7 +51,7 @@ final class DeterminismRewrite {
 
     private DeterminismRewrite(DecodedFunction function) {
         this.instructions = function.instructions();
-        this.consumers = consumersIn(instructions);
+        this.consumers = Consumers.in(instructions);
         this.out = new FunctionEncoder(function);
     }
 
@@ -82,7 +62,8 @@ final class DeterminismRewrite {
         for (int body = 0; body < bodies.size(); body++) {
             var function = DecodedFunction.of(declarations, declarations.importCount() + body, bodies.get(body));
             if (function.hasDeadCode()
-                    || function.instructions().stream().anyMatch(each -> ARITHMETIC.containsKey(each.opcode()))) {
+                    || function.instructions().stream()
+                            .anyMatch(each -> FloatOperations.formatMadeBy(each.opcode()) != null)) {
                 bodies.set(body, new DeterminismRewrite(function).encode());
             }
         }
@@ -108,7 +89,7 @@ final class DeterminismRewrite {
         var lastWrites = new HashMap<Integer, Integer>();
         var left = new LinkedHashMap<Integer, ValueType>();
         for (int at = start; at <= end; at++) {
-            ValueType format = ARITHMETIC.get(instructions.get(at).opcode());
+            ValueType format = FloatOperations.formatMadeBy(instructions.get(at).opcode());
             if (!copy(at, exposed) && format != null) {
                 left.put(consumers[at], format);
             }
@@ -131,7 +112,7 @@ final class DeterminismRewrite {
     private boolean copy(int at, Set<Floats> exposed) {
         TypedInstruction instruction = instructions.get(at);
         out.copy(instruction);
-        ValueType format = ARITHMETIC.get(instruction.opcode());
+        ValueType format = FloatOperations.formatMadeBy(instruction.opcode());
         if (format == null || !isExposed(at, format, exposed)) {
             return false;
         }
@@ -201,53 +182,6 @@ final class DeterminismRewrite {
             return false;
         }
         int opcode = instructions.get(consumers[producer]).opcode();
-        return opcode == Opcodes.DROP || ARITHMETIC_AND_TESTS.get(opcode) == format;
-    }
-
-    /** A value that a branch may carry, or that is a block's result, has no known consumer. */
-    private static int[] consumersIn(List<TypedInstruction> instructions) {
-        int[] consumers = new int[instructions.size()];
-        Arrays.fill(consumers, UNKNOWN);
-        var producers = new ArrayList<Integer>();
-        for (int at = 0; at < instructions.size(); at++) {
-            TypedInstruction instruction = instructions.get(at);
-            while (producers.size() < instruction.stack().height()) {
-                producers.add(UNKNOWN);
-            }
-            for (int left = instruction.operands(); left > 0; left--) {
-                int producer = producers.removeLast();
-                if (producer != UNKNOWN) {
-                    consumers[producer] = at;
-                }
-            }
-            int kept = switch (instruction.opcode()) {
-                case Opcodes.ELSE, Opcodes.END -> instruction.block().base().height();
-                case Opcodes.BR_IF ->
-                    producers.size()
-                            - instruction.targets().getFirst().carried().size();
-                default -> producers.size();
-            };
-            producers.subList(kept, producers.size()).clear();
-            if (instruction.results().size() == 1) {
-                producers.add(at);
-            }
-        }
-        return consumers;
-    }
-
-    private static Map<Integer, ValueType> formats(
-            String scalarNames,
-            Function<Opcodes.Shape, ValueType> formatOf,
-            Function<VectorOpcode, LaneType> lanesOf,
-            String vectorOperations) {
-        var formats = new HashMap<Integer, ValueType>();
-        Arrays.stream(OpCode.values())
-                .filter(each -> each.name().matches(scalarNames))
-                .forEach(each -> formats.put(each.opcode(), formatOf.apply(Opcodes.shapeOf(each.opcode()))));
-        VectorOpcodes.ALL.stream()
-                .filter(each ->
-                        lanesOf.apply(each).isFloat() && each.operation().matches(vectorOperations))
-                .forEach(each -> formats.put(each.opcode(), lanesOf.apply(each).scalar));
-        return formats;
+        return opcode == Opcodes.DROP || FloatOperations.treatsNansAlike(opcode, format);
     }
 }

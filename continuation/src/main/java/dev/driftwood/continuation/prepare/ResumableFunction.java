@@ -27,6 +27,7 @@ import dev.driftwood.continuation.prepare.UnwindTransform.ControlGlobals;
 import dev.driftwood.wasm.binary.ControlBlock;
 import dev.driftwood.wasm.binary.DecodedFunction;
 import dev.driftwood.wasm.binary.FunctionEncoder;
+import dev.driftwood.wasm.binary.LiveLocals;
 import dev.driftwood.wasm.binary.Opcodes;
 import dev.driftwood.wasm.binary.OperandStack;
 import dev.driftwood.wasm.binary.TypedInstruction;

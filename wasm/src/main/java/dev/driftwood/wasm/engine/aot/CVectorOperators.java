@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** The C for each vector instruction, in the terms of {@code vectors.h}. Only an {@link Access} reaches memory. */
 final class CVectorOperators {
-    private static final Set<String> COMPARISONS = Set.of("EQ", "NE", "LT", "GT", "LE", "GE");
+    static final Set<String> COMPARISONS = Set.of("EQ", "NE", "LT", "GT", "LE", "GE");
 
     private CVectorOperators() {}
 

@@ -51,7 +51,15 @@ final class FunctionTranslator {
     /** Returns its definition. */
     String translate(int index) {
         function.instructions().forEach(instruction -> instruction.targets().forEach(this::labelOf));
-        function.instructions().forEach(this::translateControl);
+        var nanChecks = new NanChecks(function);
+        for (int place = 0; place < function.instructions().size(); place++) {
+            ValueType format = nanChecks.formatAt(place);
+            if (format == null) {
+                translateControl(function.instructions().get(place));
+            } else {
+                makeCanonical(function.instructions().get(place), format, nanChecks.isResultExposed(place, format));
+            }
+        }
         int weight = StackFrameCost.of(function);
         boolean calls = weight > 0;
         String kind = calls ? "" : "_LEAF";
@@ -68,6 +76,14 @@ final class FunctionTranslator {
         c.append("DW_ENTER" + kind + "(" + index + ", " + weight + ");\n");
         statements.forEach(statement -> c.append(statement.c()).append('\n'));
         return c.append("}\n").toString();
+    }
+
+    /** The comparison has been translated already, and clang drops it. */
+    private void makeCanonical(TypedInstruction choice, ValueType format, boolean isNeeded) {
+        String value = stack.pop(choice.operands()).getFirst();
+        ValueType type = choice.results().getFirst();
+        String macro = "DW_CANONICAL_" + format + (type == ValueType.V128 ? "_LANES" : "");
+        statements.add(Assignment.of(stack.pushSlot(type), isNeeded ? macro + "(" + value + ")" : value));
     }
 
     private void translateControl(TypedInstruction instruction) {

@@ -42,6 +42,22 @@ __attribute__((cold, noinline, preserve_most)) void dw_lower_floor(dw_instance *
 #endif
 #define DW_OPAQUE_VECTOR(vector) ({ __auto_type dw_bits = (vector); __asm__("" : DW_VECTOR_REGISTER(dw_bits)); dw_bits; })
 #define DW_LIKELY(condition) __builtin_expect(!!(condition), 1)
+/* Weak constants are as opaque, and unlike assembly they leave clang free to make vectors of a loop. */
+__attribute__((weak)) const u32 dw_nan_f32 = 0x7FC00000u;
+__attribute__((weak)) const u64 dw_nan_f64 = 0x7FF8000000000000u;
+#define DW_CANONICAL(type, x) ({ const type dw_nan = *(const type *)&dw_nan_##type; x == x ? x : dw_nan; })
+#define DW_CANONICAL_F32(x) DW_CANONICAL(f32, x)
+#define DW_CANONICAL_F64(x) DW_CANONICAL(f64, x)
+#ifdef __SSE4_1__
+#define DW_BLEND_F32(a, b, mask) __builtin_ia32_blendvps(b, a, (dw_f32x4)(mask))
+#define DW_BLEND_F64(a, b, mask) __builtin_ia32_blendvpd(b, a, (dw_f64x2)(mask))
+#else
+#define DW_BLEND_F32(a, b, mask) DW_V_BITSELECT(v128, a, b, mask)
+#define DW_BLEND_F64 DW_BLEND_F32
+#endif
+#define DW_CANONICAL_LANES(blend, R, x, nans) (v128)blend((R)x, (R)(nans), (R)x == (R)x)
+#define DW_CANONICAL_F32_LANES(x) DW_CANONICAL_LANES(DW_BLEND_F32, dw_f32x4, x, (dw_u32x4){0} + dw_nan_f32)
+#define DW_CANONICAL_F64_LANES(x) DW_CANONICAL_LANES(DW_BLEND_F64, dw_f64x2, x, (dw_u64x2){0} + dw_nan_f64)
 #define DW_TRAP(cause) goto dw_##cause
 #define DW_REQUIRE(condition, cause) if (!DW_LIKELY(condition)) DW_TRAP(cause)
 #define DW_TRAP_LABEL(cause) dw_##cause: dw_trap(instance, DW_##cause);

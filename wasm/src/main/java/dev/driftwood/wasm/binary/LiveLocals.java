@@ -1,16 +1,12 @@
-package dev.driftwood.continuation.prepare;
+package dev.driftwood.wasm.binary;
 
-import dev.driftwood.wasm.binary.ControlBlock;
-import dev.driftwood.wasm.binary.DecodedFunction;
-import dev.driftwood.wasm.binary.Opcodes;
-import dev.driftwood.wasm.binary.TypedInstruction;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 
 /** The usual backward analysis of which locals may still be read, repeated until no loop learns of any more. */
-final class LiveLocals {
+public final class LiveLocals {
     /** What is live where a branch to each block arrives. */
     private final Map<ControlBlock, BitSet> atLabel = new HashMap<>();
 
@@ -20,28 +16,45 @@ final class LiveLocals {
 
     private LiveLocals() {}
 
+    /** What counts as a use of a local, and which bits stand for it. */
+    public interface Rule {
+        /** Changes what is live after the instruction at this place into what is live before it, leaving jumps aside. */
+        void stepBackOver(int place, BitSet live);
+    }
+
     /** The locals that are live after at least one of the chosen instructions. */
-    static BitSet afterAny(DecodedFunction function, Predicate<TypedInstruction> isChosen) {
-        var analysis = new LiveLocals();
+    public static BitSet afterAny(DecodedFunction function, Predicate<TypedInstruction> isChosen) {
         var result = new BitSet();
-        while (analysis.hasGrown) {
-            analysis.hasGrown = false;
-            analysis.live.clear();
-            for (TypedInstruction instruction : function.instructions().reversed()) {
-                if (isChosen.test(instruction)) {
-                    result.or(analysis.live);
-                }
-                analysis.stepBackOver(instruction);
+        solve(function, (place, live) -> {
+            TypedInstruction instruction = function.instructions().get(place);
+            if (isChosen.test(instruction)) {
+                result.or(live);
             }
-        }
+            switch (instruction.opcode()) {
+                case Opcodes.LOCAL_GET -> live.set(instruction.index());
+                case Opcodes.LOCAL_SET, Opcodes.LOCAL_TEE -> live.clear(instruction.index());
+                default -> {}
+            }
+        });
         return result;
     }
 
-    private void stepBackOver(TypedInstruction instruction) {
+    /** Applies the rule to all instructions, from the last to the first, in passes of which the last is the solution. */
+    public static void solve(DecodedFunction function, Rule rule) {
+        var analysis = new LiveLocals();
+        while (analysis.hasGrown) {
+            analysis.hasGrown = false;
+            analysis.live.clear();
+            for (int place = function.instructions().size() - 1; place >= 0; place--) {
+                rule.stepBackOver(place, analysis.live);
+                analysis.followJumps(function.instructions().get(place));
+            }
+        }
+    }
+
+    private void followJumps(TypedInstruction instruction) {
         ControlBlock block = instruction.block();
         switch (instruction.opcode()) {
-            case Opcodes.LOCAL_GET -> live.set(instruction.index());
-            case Opcodes.LOCAL_SET, Opcodes.LOCAL_TEE -> live.clear(instruction.index());
             case Opcodes.RETURN, Opcodes.UNREACHABLE, Opcodes.BR, Opcodes.BR_TABLE -> live.clear();
             case Opcodes.END -> {
                 if (!block.isLoop()) {
