@@ -1,27 +1,9 @@
 #include "picture/resizer.h"
 
 #include <driftwood.h>
-#include <math.h>
 
+#include "picture/resizing_filter.h"
 #include "picture/vectors.h"
-
-// Weights are fixed-point numbers, of which processors multiply and add a pair in one instruction. Coarse ones are bytes,
-// which takes half as many instructions. In a photo they err less than rounding does, unless they are many (journal 3991).
-enum { FINE_BITS = 14, COARSE_BITS = 7, MAX_COARSE_TAPS = 40, FILTER_RADIUS = 3 };
-
-// Taps are taken in fours, and each is paired with the next but one. Two neighbours could overflow a coarse sum.
-enum { FOUR = 4, APART_IN_PAIR = 2 };
-
-// Two fine weights, or two coarse ones twice.
-typedef uint32_t weight_pair;
-
-// Output pixel i is the weighted sum of `taps` source pixels, from first[i] on. Weights of 0 fill up the last four.
-typedef struct {
-  int taps;
-  int *first;
-  int16_t *weights;
-  bool only_copies, is_coarse;
-} filter;
 
 // Rows are blended first, a group at a time, which leaves only the output's rows to be narrowed. A band of those is
 // transposed, so that a vector holds one sample of each, and all its lanes have the same weights.
@@ -44,99 +26,6 @@ struct resizer {
   int rows_in, rows_out;
 };
 
-// That is sinc(x) * sinc(x / 3), by sin(3a) = 3 sin(a) - 4 sin(a)^3 and by the series of sin(a) / a, since the sines of two
-// C libraries may differ in their last bit.
-static double lanczos(double distance) {
-  double square = distance * distance * (M_PI * M_PI / (FILTER_RADIUS * FILTER_RADIUS)), sinc = 1;
-  UNROLLED (int n = 14; n > 0; n -= 2) sinc = 1 - sinc * (square * (1.0 / (n * (n + 1))));
-  return square < M_PI * M_PI ? sinc * sinc * (1 - 4 / 3.0 * square * sinc * sinc) : 0;
-}
-
-// A power stands in for the exponential, for the same reason.
-static double bell(gaussian blur, double distance) {
-  if (fabs(distance) > blur.reach) return 0;
-  double height = 1 - distance * distance / (2048 * blur.sigma * blur.sigma);
-  for (int i = 0; i < 10; i++) height *= fmax(0, height);
-  return distance == 0 ? 1 : height;
-}
-
-// The first and the last pixel also stand for those beyond them.
-static double bell_within(gaussian blur, int pixel, double centre, int low, int high) {
-  double weight = bell(blur, pixel - centre);
-  for (int beyond = low - 1; pixel == low && beyond >= centre - blur.reach; beyond--)
-    weight += bell(blur, beyond - centre);
-  for (int beyond = high; pixel == high - 1 && beyond <= centre + blur.reach; beyond++)
-    weight += bell(blur, beyond - centre);
-  return weight;
-}
-
-static int fours_of(int taps) { return (taps + FOUR - 1) / FOUR; }
-
-static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * FOUR * fours_of(self.taps); }
-
-// Whether no sum of 16 bits can overflow, with room for the rounding of these weights. A pair may wrap around.
-static bool fits_coarsely(const int16_t *weights, int taps) {
-  enum { ONE = 1 << FINE_BITS, MOST_OF_A_PAIR = ONE - (2 * ONE >> COARSE_BITS), MOST_OF_ALL = ONE + ONE / 3 };
-  int all = 0, largest = 0;
-  for (int t = 0, count = FOUR * fours_of(taps); t < count; t++) {
-    int partner = t + APART_IN_PAIR < count ? t + APART_IN_PAIR : t + APART_IN_PAIR - count;
-    all += most(weights[t], 0);
-    largest = most(largest, most(weights[t], 0) + most(weights[partner], 0));
-  }
-  return largest <= MOST_OF_A_PAIR && all <= MOST_OF_ALL;
-}
-
-static void coarsen(int16_t *weights, int taps) {
-  enum { SHIFT = FINE_BITS - COARSE_BITS };
-  for (int t = 0, sum = 1 << SHIFT >> 1, before = 0; t < taps; t++, before = sum >> SHIFT) {
-    sum += weights[t];
-    weights[t] = (sum >> SHIFT) - before;
-  }
-}
-
-// No tap lies outside `span`, so that nothing that was cropped away bleeds back in.
-static filter filter_new(span span, int source_size, int size, gaussian blur) {
-  int low = clamp(floor(span.start), 0, source_size - 1), high = clamp(ceil(span.end), low + 1, source_size);
-  double step = (span.end - span.start) / size, width = step > 1 ? step : 1;
-  bool only_copies = step == 1 && span.start == low && blur.sigma == 0;
-  double reach = blur.sigma > 0 ? floor(blur.reach) + 0.5 : only_copies ? 0.5 : FILTER_RADIUS * width;
-  int taps = clamp(ceil(2 * reach), 1, high - low);
-  filter self = {taps, allocate(size, sizeof(int)), dw_alloc((size_t)size * fours_of(taps) * sizeof(int16_t[FOUR])),
-                 only_copies && low + size <= high, .is_coarse = taps <= MAX_COARSE_TAPS && blur.sigma == 0};
-  double *running = allocate(taps, sizeof *running), narrowing = 1 / width;
-  for (int i = 0; i < size; i++) {
-    double centre = fmin(high - 0.5, span.start + (i + 0.5) * step) - 0.5, total = 0;
-    int first = self.first[i] = clamp(floor(centre - reach) + 1, low, high - taps);
-    for (int t = 0; t < taps; t++) {
-      running[t] = total +=
-          blur.sigma > 0 ? bell_within(blur, first + t, centre, low, high) : lanczos((first + t - centre) * narrowing);
-    }
-    // Rounding the running sum makes the weights add up to exactly one, however many there are.
-    double scale = (1 << FINE_BITS) / total;
-    for (int t = 0, before = 0; t < taps; t++) {
-      int so_far = rint(running[t] * scale);
-      weights_of(self, i)[t] = so_far - before;
-      before = so_far;
-    }
-    self.is_coarse = self.is_coarse && fits_coarsely(weights_of(self, i), taps);
-  }
-  for (int i = 0; self.is_coarse && i < size; i++) coarsen(weights_of(self, i), taps);
-  free(running);
-  return self;
-}
-
-static void pair_weights(weight_pair *to, const int16_t *weights, size_t fours, bool is_coarse) {
-  for (size_t i = 0; i < 2 * fours; i++) {
-    uint16_t first = weights[i / 2 * FOUR + i % 2], second = weights[i / 2 * FOUR + i % 2 + APART_IN_PAIR];
-    to[i] = is_coarse ? ((first & 0xFF) | (second & 0xFF) << 8) * 0x10001u : first | (uint32_t)second << 16;
-  }
-}
-
-static void filter_free(filter *self) {
-  free(self->first);
-  free(self->weights);
-}
-
 // How many output pixels can have begun and not ended between two source pixels.
 static int most_overlapping(filter self, int size) {
   int most = 1;
@@ -153,8 +42,8 @@ resizer *resizer_new(resizing plan, int source_width, int source_height, layout 
 resizer *resizer_new_blurring(resizing plan, int source_width, int source_height, layout layout, gaussian blur) {
   resizer *self = allocate(1, sizeof *self);
   *self = (resizer){
-      .across = filter_new(plan.x, source_width, plan.width, blur),
-      .down = filter_new(plan.y, source_height, plan.height, blur),
+      .across = resizing_filter_new(plan.x, source_width, plan.width, blur),
+      .down = resizing_filter_new(plan.y, source_height, plan.height, blur),
       .result = picture_new(plan.width, plan.height, layout),
   };
   self->start = self->across.first[0] * layout;
@@ -358,8 +247,8 @@ void resizer_push(resizer *self, const uint8_t *row) {
 picture resizer_finish(resizer *self) {
   if (self->rows_out != self->result.height) __builtin_trap();
   picture result = self->result;
-  filter_free(&self->across);
-  filter_free(&self->down);
+  resizing_filter_free(&self->across);
+  resizing_filter_free(&self->down);
   free(self->pairs_across);
   free(self->group);
   free(self->sums);
