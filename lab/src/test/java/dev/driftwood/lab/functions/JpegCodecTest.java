@@ -78,4 +78,19 @@ class JpegCodecTest {
                 .isGreaterThan(bench.djpeg("theirs.jpg").likenessDb(original) - 0.05);
         assertThat((double) ours.length).isLessThan(1.005 * bench.read("theirs.jpg").length);
     }
+
+    /** Squares of black and white fill the transform's 16 bits, and give levels that no byte holds. */
+    @ParameterizedTest
+    @CsvSource({"1, 100", "2, 98", "4, 100", "8, 100", "3, 40"})
+    void theHardestEdgesDoNotOverflowTheWriter(int side, int quality) {
+        bench.shell(
+                "convert -seed 1 -size 48x48 xc: +noise Random -channel G -separate +channel -threshold 50%% -scale %d00%% -depth 8"
+                                .formatted(side)
+                        + " -type TrueColor -strip -write hard.ppm PNG24:hard.png");
+        thumbnail("hard.png", "'max_side': 400, 'quality': " + quality);
+        bench.shell("cjpeg -baseline -quality %d hard.ppm >theirs.jpg".formatted(quality));
+        Pixels original = Pixels.fromPpm(bench.read("hard.ppm"));
+        assertThat(bench.djpeg("out.jpg").likenessDb(original))
+                .isGreaterThan(Math.min(60, bench.djpeg("theirs.jpg").likenessDb(original)) - 1);
+    }
 }
