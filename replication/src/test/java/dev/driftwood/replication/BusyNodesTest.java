@@ -79,8 +79,8 @@ class BusyNodesTest {
 
     @Test
     void andTheGapBetweenRoundsFollowsTheWaitForACore() {
-        assertThat(roundGapAt(Duration.ofMillis(5))).isZero();
-        assertThat(roundGapAt(Duration.ofMillis(40))).isEqualTo(Duration.ofMillis(20));
+        assertThat(roundGapAt(Duration.ofMillis(40))).isZero();
+        assertThat(roundGapAt(Duration.ofMillis(70))).isEqualTo(Duration.ofMillis(20));
         assertThat(roundGapAt(Duration.ofSeconds(5))).isEqualTo(Duration.ofMillis(50));
     }
 
@@ -111,6 +111,6 @@ class BusyNodesTest {
     }
 
     private static BatchingPolicy alwaysBusy() {
-        return new BatchingPolicy(() -> Duration.ofMillis(20), () -> Duration.ofMillis(20));
+        return new BatchingPolicy(() -> Duration.ofMillis(20), () -> Duration.ofMillis(60));
     }
 }

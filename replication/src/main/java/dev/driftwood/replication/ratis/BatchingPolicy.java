@@ -22,11 +22,11 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay, Supplier<Durati
     /** Waking a thread on an idle core takes less than this. */
     private static final Duration BUSY_ABOVE = Duration.ofNanos(250_000);
 
-    /** With less, a round would find next to no company. */
+    /** With less, the cores are seldom full. */
     private static final Duration BUSY_ABOVE_BACKLOG = Duration.ofMillis(10);
 
-    /** A commit can wait for two rounds, and so at most as long as its function did for a core. */
-    private static final int BACKLOG_OVER_ROUND_GAP = 2;
+    /** With less, the CPU time that shared rounds save shortens the queue by less than they add to each commit (journal 6101). */
+    private static final Duration SHARES_ROUNDS_ABOVE_BACKLOG = Duration.ofMillis(50);
 
     private static final Duration LONGEST_ROUND_GAP = Duration.ofMillis(50);
 
@@ -37,10 +37,8 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay, Supplier<Durati
 
     /** How long after the last round of witnesses the next may begin, if all that wait for it can. */
     public Duration roundGap() {
-        Duration wait = backlog.get();
-        return wait.compareTo(BUSY_ABOVE_BACKLOG) > 0
-                ? Duration.ofNanos(Math.min(LONGEST_ROUND_GAP.toNanos(), wait.toNanos() / BACKLOG_OVER_ROUND_GAP))
-                : Duration.ZERO;
+        long excessNanos = backlog.get().minus(SHARES_ROUNDS_ABOVE_BACKLOG).toNanos();
+        return Duration.ofNanos(Math.clamp(excessNanos, 0, LONGEST_ROUND_GAP.toNanos()));
     }
 
     /** The least time between two entries of a group that has more than one writer. */
@@ -58,6 +56,6 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay, Supplier<Durati
 
     /** Whether the spare follower may be sent its entries in batches. See {@link AppenderScheduler}. */
     boolean batchesForFollowers() {
-        return gap().isPositive() || roundGap().isPositive();
+        return gap().isPositive() || backlog.get().compareTo(BUSY_ABOVE_BACKLOG) > 0;
     }
 }
