@@ -28,6 +28,7 @@ Just above capacity, small calls on such nodes had 0.72 on time, since only a la
 | The cap alone | In a model of the 240 machines, with commits of 0.25 s and threads that lag by 2 ms, **18% were refused at 0.92 of capacity, with empty queues.** The nominal cores had hidden [a wrong guess of the queue](6302-a-lagging-thread-was-taken-for-a-queue.md) |
 | And a flood's horizon that grows by a call's own work | Still 7%, and the least of 240 gateways got 0.57 of the mean share |
 | Keep trust in cores of its own, and multiply by the share | By reckoning, a share that rises after a flood would multiply the pace that was seen |
+| Apply the share to all of a call's cost (646d06433) | Three cold nodes refused 319 small calls a second from 75 clients that each waited for their answer, and served 82 in place of 148. Their own threads had taken the guests' time. The share now holds only for what a function computes |
 | Lose trust for any lasting queue | Clients that each wait for their answer were refused after a stall. Only refusals, or a queue for cores, now cost trust |
 | Regain trust at a fifth of the rate in a flood, as before | The least gateway got 0.59 to 0.93 of the mean share. At the full rate it gets 0.82 to 0.93, so that constant is gone |
 

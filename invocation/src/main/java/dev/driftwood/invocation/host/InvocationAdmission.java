@@ -125,8 +125,15 @@ public final class InvocationAdmission {
             return refuse(hasMemory.getAsBoolean() ? shortOfWorkers : shortOfMemory);
         }
         controller.noteWaitForCore(cores.waitFor(false));
-        controller.noteShareOfCores(cores.cpuShare());
-        return controller.admit(flowOf(request), costOf(request, isShared), SendId.of(request)) || refuse(shortOfShare);
+        Duration cost = costOf(request, isShared);
+        controller.noteShareOfCores(shareOfCoresFor(cost));
+        return controller.admit(flowOf(request), cost, SendId.of(request)) || refuse(shortOfShare);
+    }
+
+    /** The platform's threads go before guests, so a turn's share says nothing of their part of a call. */
+    private double shareOfCoresFor(Duration cost) {
+        double ofPlatform = (double) PLATFORM_CPU.toNanos() / (double) cost.toNanos();
+        return ofPlatform + (1 - ofPlatform) * cores.cpuShare();
     }
 
     /** See {@link AdmissionController#noteWaitsElsewhere}. */

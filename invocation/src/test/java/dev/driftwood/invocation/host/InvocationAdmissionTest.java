@@ -23,12 +23,23 @@ class InvocationAdmissionTest {
     private long now;
     private int sends;
     private Duration ownQueue = Duration.ZERO;
+    private double cpuShare = 1;
     private static final long CACHE_BYTES = 1 << 20;
 
     private final ObjectHeat heat = new ObjectHeat(() -> now, () -> 100, CACHE_BYTES);
     private final InvocationAdmission admission = new InvocationAdmission(
             new AdmissionController(2, () -> Duration.ZERO, () -> now),
-            _ -> ownQueue,
+            new InvocationAdmission.CoreQueues() {
+                @Override
+                public Duration waitFor(boolean isShort) {
+                    return ownQueue;
+                }
+
+                @Override
+                public double cpuShare() {
+                    return cpuShare;
+                }
+            },
             () -> true,
             new HotObjects(heat),
             new SimpleMeterRegistry());
@@ -124,6 +135,28 @@ class InvocationAdmissionTest {
 
         assertThat(admits("photos/any")).isFalse();
         assertThat(admission.admitRetry(CPU)).isFalse();
+    }
+
+    @Test
+    void aNodeWhoseTurnsGetAQuarterOfACoreAdmitsFarFewerCallsThatCompute() {
+        learn(1);
+        int onWholeCores = admittedAtOnce();
+        now += Duration.ofMinutes(1).toNanos();
+        cpuShare = 0.25;
+
+        assertThat(admittedAtOnce()).isBetween(1, onWholeCores / 2);
+    }
+
+    @Test
+    void butAsManyThatHardlyCompute() {
+        learn(0);
+        cpuShare = 0.1;
+
+        assertThat(admittedAtOnce()).isEqualTo(100);
+    }
+
+    private int admittedAtOnce() {
+        return (int) IntStream.range(0, 100).filter(_ -> admits("photos/any")).count();
     }
 
     private void learn(int writes) {
