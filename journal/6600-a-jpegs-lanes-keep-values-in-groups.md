@@ -33,3 +33,10 @@ A block takes 5.7 rounds where a lane needs 4.1. Finishing the last lane alone w
 1.3 times what this design allows, and every code must be passed, since nothing else says where the next block begins.
 
 I expected 30% from the fewer registers, and got 5%.
+
+## Together, and what it costs
+
+With [the writer](6601-the-jpeg-writer-transforms-in-sixteen-bits.md), six small thumbnails take 0.93 to 0.99 of their time, and those of 2,048 pixels about 0.78, or 0.89 for E. `bench codecs --against`, which takes the least of nine
+and ran beside compilers, gave 0.91, 0.88 and 0.69 to 0.81 at 640, 1,024 and 2,048 pixels, and **0.94 to 1.21** below that.
+
+In one run on busy cores, the JVM engine took 1.16 times as long at 320 pixels, and 0.95 at 2,048.

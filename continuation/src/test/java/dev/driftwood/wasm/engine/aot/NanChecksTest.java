@@ -107,19 +107,29 @@ class NanChecksTest {
         assertThat(memoryAfter("native", wasm)).isEqualTo(memoryAfter("jvm", wasm));
     }
 
-    /** Preparing makes the sum canonical, since the local is stored at the start. */
+    /** Preparing makes the sum X canonical, since its local is stored at the start. TEST compares floats, and SHOW stores them. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            (drop (i32.trunc_sat_f32_s (f32.neg (local.get $x))))                          | false
-            (f32.store (i32.const 0) (f32.neg (local.get $x)))                             | true
-            (loop (f32.store (i32.const 0) (local.get $y)) (local.set $y (local.get $x)))  | false
-            (loop (f32.store (i32.const 0) (local.get $y)) (local.set $y (local.get $x)) (br_if 0 (i32.load (i32.const 4)))) | true
+            (TEST (f32x4.neg X))                                                 | false
+            (SHOW (f32x4.neg X))                                                 | true
+            (TEST (f64x2.neg X))                                                 | true
+            (TEST (i8x16.shuffle 4 5 6 7 0 1 2 3 20 21 22 23 8 9 10 11 X Y))     | false
+            (TEST (i8x16.shuffle 4 5 6 7 0 1 2 3 21 22 23 24 8 9 10 11 X Y))     | true
+            (TEST (i8x16.shuffle 4 5 6 7 3 2 1 0 20 21 22 23 8 9 10 11 X Y))     | true
+            (TEST (v128.bitselect X Y (i32x4.eq Y Y)))                           | false
+            (TEST (v128.bitselect X Y (i16x8.eq Y Y)))                           | true
+            (TEST (v128.bitselect Y Y X))                                        | true
+            (loop (SHOW Y) (local.set $y X))                                     | false
+            (loop (SHOW Y) (local.set $y X) (br_if 0 (i32.load (i32.const 4))))  | true
             """)
     void aCheckStaysOnlyIfTheBitsCanBeSeen(String rest, boolean isNeeded) throws IOException {
-        var binary = BinaryModule.of(ByteString.copyFrom(prepared("""
-                (func (export "_start") (local $x f32) (local $y f32)
-                  (f32.store (i32.const 0) (local.get $x))
-                  (local.set $x (f32.add (local.get $x) (f32.load (i32.const 8)))) %s)""".formatted(rest))));
+        String code = ("(SHOW X) (local.set $x (f32x4.add X (v128.load (i32.const 8)))) " + rest)
+                .replaceAll("\\(TEST (.*)\\)", "(SHOW (i32x4.trunc_sat_f32x4_s $1))")
+                .replace("SHOW", "v128.store (i32.const 0)")
+                .replace("X", "(local.get $x)")
+                .replace("Y", "(local.get $y)");
+        var binary = BinaryModule.of(ByteString.copyFrom(
+                prepared("(func (export \"_start\") (local $x v128) (local $y v128) " + code + ")")));
         var module = ModuleDeclarations.of(binary);
         var function = DecodedFunction.ofPrepared(
                 module, module.importCount(), binary.bodies().getFirst());
