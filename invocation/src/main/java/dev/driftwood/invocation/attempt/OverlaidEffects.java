@@ -67,7 +67,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     }
 
     private EffectAnswer write(Effect.Mutation mutation) throws PermanentFailureException {
-        refuseIfStarved(mutation.key());
+        refuseIfStarved(mutation.key(), mutation);
         Optional<EffectAnswer> rejected = store.rejectWrite(mutation.key()).or(() -> rejectAttributes(mutation));
         if (rejected.isPresent()) {
             return rejected.get();
@@ -96,9 +96,9 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
                 : Optional.empty();
     }
 
-    private void refuseIfStarved(String key) {
+    private void refuseIfStarved(String key, Effect effect) {
         if (attempt.mayBeRefused() && StoreEffects.nameOf(key).isPresent()) {
-            store.guardFor(attempt).checkTakesNewWork(key);
+            store.guardFor(attempt).checkTakesNewWork(key, effect instanceof Effect.Mutation);
         }
     }
 
@@ -117,7 +117,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     private record Beneath(OverlaidEffects of, Effect effect) implements CommittedObjects {
         @Override
         public StoredKey lookUp(String key) {
-            of.refuseIfStarved(key);
+            of.refuseIfStarved(key, effect);
             // A task commits nothing, and its parent may hold the key's turn.
             if (of.attempt.task().isPresent()) {
                 return of.store.lookUp(key);

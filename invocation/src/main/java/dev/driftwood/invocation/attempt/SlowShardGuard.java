@@ -35,9 +35,9 @@ record SlowShardGuard(ShardCircuitBreaker breaker, KeyHash home) {
     }
 
     /** @throws ShardUnavailable if the key's shard has time only for work that has been accepted */
-    void checkTakesNewWork(String key) {
+    void checkTakesNewWork(String key, boolean isWritten) {
         KeyHash hash = KeyHash.of(key);
-        if (breaker.isOpen(hash)) {
+        if (isWritten ? breaker.isOpen(hash) : breaker.refusesReaders(hash)) {
             throw new ShardUnavailable(key, hash);
         }
     }

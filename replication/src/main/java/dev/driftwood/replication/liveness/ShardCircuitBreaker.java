@@ -95,6 +95,12 @@ public final class ShardCircuitBreaker {
         return isStarved(shard) || isDown(shard);
     }
 
+    /** The same for work that only reads there. Reads wait for no sync, so a shard that commits slowly still serves them. */
+    public boolean refusesReaders(KeyHash key) {
+        ShardId shard = shards.shardFor(key);
+        return shards.isStarved(shard) || isDown(shard);
+    }
+
     private boolean isDown(ShardId shard) {
         Duration outage = shards.outage(shard);
         return outage.compareTo(OUTAGE) >= 0

@@ -20,6 +20,7 @@ class ShardCircuitBreakerTest {
     private final CommandTimes commands = new CommandTimes(clock::nanos);
     private boolean areHoldersGone;
     private boolean areHoldersStarved;
+    private boolean needsSlowDisk;
     private Duration outage = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new OneShard());
 
@@ -29,6 +30,24 @@ class ShardCircuitBreakerTest {
 
         assertThat(breaker.probe(KEY)).isEqualTo(Status.UNKNOWN);
         assertThat(breaker.isOpen(KEY)).isFalse();
+    }
+
+    @Test
+    void aShardWhoseDisksTakeNoNewWritesStillServesReadersWhileItHasALeaderAndCpu() {
+        needsSlowDisk = true;
+        try (var command = commands.begin(SHARD)) {
+            clock.sleep(ShardCircuitBreaker.OUTAGE);
+            command.noteAnswer();
+        }
+        assertThat(breaker.isOpen(KEY)).isTrue();
+        assertThat(breaker.refusesReaders(KEY)).isFalse();
+
+        areHoldersStarved = true;
+        assertThat(breaker.refusesReaders(KEY)).isTrue();
+
+        areHoldersStarved = false;
+        outage = ShardCircuitBreaker.OUTAGE;
+        assertThat(breaker.refusesReaders(KEY)).isTrue();
     }
 
     @Test
@@ -131,6 +150,11 @@ class ShardCircuitBreakerTest {
         @Override
         public boolean isStarved(ShardId shard) {
             return areHoldersStarved;
+        }
+
+        @Override
+        public boolean needsSlowDisk(ShardId shard) {
+            return needsSlowDisk;
         }
 
         @Override
