@@ -17,13 +17,16 @@ static cabac_context context_of(int state, int probable_bin) {
   return context;
 }
 
+static cabac_context with_bin(cabac_context context, uint64_t bin) { return context | bin << 63 | bin << RUN_SHIFT; }
+
 void cabac_make_tables(void) {
   enum { LAST_STATE = 62 };
+  for (int i = 0; i < 256; i++) cabac_state.reciprocals[i] = (UINT64_C(1) << (64 - FEW_BINS)) / (256 + i) + 1;
   for (int i = 0; i < 2 * (LAST_STATE + 1); i++) {
     int state = i / 2, probable_bin = i % 2;
-    cabac_state.after_mps[i] = context_of(least(state + 1, LAST_STATE), probable_bin) | (uint64_t)probable_bin << 63;
+    cabac_state.after_mps[i] = with_bin(context_of(least(state + 1, LAST_STATE), probable_bin), probable_bin);
     cabac_context after_lps = context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0));
-    cabac_state.lps_changes[i] = (after_lps | (uint64_t)!probable_bin << 63) - cabac_state.after_mps[i];
+    cabac_state.lps_changes[i] = with_bin(after_lps, !probable_bin) - cabac_state.after_mps[i];
   }
 }
 

@@ -6,9 +6,10 @@
 #include "io/vectors.h"
 
 // The range's nine bits are at the top of a word.
-enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
+enum { RANGE_SHIFT = 55, MAX_BIN_BITS = 6, RUN_SHIFT = 15 };
 
-//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros | state (7) | MPS (1)
+//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros (15) |
+//   that bin again (1) | zeros (8) | state (6) | MPS (1)
 //
 // So a shift takes the place of the standard's look-up.
 typedef uint64_t cabac_context;
@@ -23,8 +24,9 @@ typedef struct {
 // follows an MPS. Of two plain tables, the compiler would choose one first and load from it afterwards.
 typedef struct {
   cabac decoder;
-  const uint8_t *next;  // It is seldom needed, so a copy of the decoder in registers leaves it here.
+  const uint8_t *volatile next;  // It is seldom needed, so a copy of the decoder in registers leaves it here.
   cabac_context contexts[512], after_mps[256], lps_changes[256];
+  uint64_t reciprocals[256];  // Of each range less 256.
 } cabac_memory;
 
 extern cabac_memory cabac_state;
@@ -46,13 +48,19 @@ INLINE const uint8_t *cabac_position(const cabac *self) { return cabac_state.nex
 
 INLINE void cabac_refill(cabac *self) {
   int64_t room = RANGE_SHIFT - self->spare;
-  self->gap |= ~load8_big_endian(cabac_state.next) >> (8 + self->spare) >> 1;
-  cabac_state.next += room >> 3;
+  const uint8_t *next = cabac_state.next;
+  self->gap |= ~load8_big_endian(next) >> (8 + self->spare) >> 1;
+  cabac_state.next = next + (room >> 3);
   self->spare += room & ~7;
 }
 
 INLINE void cabac_refill_if_short(cabac *self) {
   if (__builtin_expect(self->spare < 0, false)) cabac_refill(self);
+}
+
+// Makes sure that it holds the bits of so many bins, which are at most nine.
+INLINE void cabac_hold(cabac *self, int bins) {
+  if (__builtin_expect(self->spare < (bins - 1) * MAX_BIN_BITS, false)) cabac_refill(self);
 }
 
 INLINE void cabac_renormalise(cabac *self, uint64_t range, uint64_t gap) {
@@ -73,13 +81,31 @@ INLINE bool cabac_is_lps(cabac *self, cabac_context *context) {
   return is_lps;
 }
 
-INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
-  cabac_refill_if_short(self);
+// The decoder must hold its bits. A bin uses at most six, so a refill is enough for nine.
+INLINE uint32_t cabac_held_bin(cabac *self, cabac_context *context) {
   cabac_is_lps(self, context);
   return *context >> 63;
 }
 
+INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
+  cabac_refill_if_short(self);
+  return cabac_held_bin(self, context);
+}
+
 INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }
+
+// Up to 16 bins, each of which is appended by adding its context to twice the run. The states add up below the bins,
+// and would reach them after eight, so a longer run must begin again from its bins.
+typedef uint32_t cabac_run;
+
+INLINE cabac_run cabac_run_of(uint32_t bins) { return bins << RUN_SHIFT; }
+INLINE uint32_t cabac_bins_of(cabac_run run) { return (uint16_t)(run >> RUN_SHIFT); }
+
+// The decoder must hold its bits.
+INLINE void cabac_append(cabac *self, cabac_context *context, cabac_run *run) {
+  cabac_is_lps(self, context);
+  *run = 2 * *run + (uint32_t)*context;
+}
 
 // Whether the code has ended where these bytes do. Zeros may follow it.
 bool cabac_is_at_end(const cabac *self, const uint8_t *end);
@@ -92,11 +118,22 @@ INLINE bool cabac_terminates(cabac *self) {
   return false;
 }
 
-// Bypassed bins are the digits of the offset over the range. So one division gives the next PEEKED_BINS of them, which
-// are inverted and at the top of the result.
+// Bypassed bins are the digits of the offset over the range. So one division gives the next `spare` of them, which are
+// inverted and at the top of the result.
+INLINE uint64_t cabac_peek_held(const cabac *self) {
+  return self->gap / (self->range >> RANGE_SHIFT) << (64 - RANGE_SHIFT);
+}
+
+// This gives at least 48.
 INLINE uint64_t cabac_peek(cabac *self) {
   cabac_refill(self);
-  return self->gap / (self->range >> RANGE_SHIFT) << (64 - RANGE_SHIFT);
+  return cabac_peek_held(self);
+}
+
+// A multiplication is quicker, and exact for this many. The decoder must hold them.
+enum { FEW_BINS = 22 };
+INLINE uint64_t cabac_peek_few(const cabac *self) {
+  return (self->gap >> (RANGE_SHIFT - FEW_BINS)) * cabac_state.reciprocals[(uint8_t)(self->range >> RANGE_SHIFT)];
 }
 
 INLINE uint64_t top_bits(uint64_t word, int count) { return word >> 1 >> (63 - count); }
@@ -119,7 +156,8 @@ INLINE uint32_t cabac_bypass_one(cabac *self) {
 }
 
 INLINE uint32_t cabac_bypass(cabac *self, int bins) {
-  uint64_t peeked = cabac_peek(self);
+  cabac_refill(self);
+  uint64_t peeked = cabac_peek_few(self);
   cabac_drop(self, peeked, bins);
   return peeked_number(peeked, bins);
 }

@@ -119,6 +119,7 @@ APART bool read_small(int kind, int neighbours, unsigned scan, unsigned block) {
   cabac coder = *in;
   bool is_coded = cabac_bin(&coder, CODED_CONTEXTS + 4 * kind + neighbours);
   if (is_coded) {
+    cabac_refill(&coder);
     read_levels(&coder, read_places(&coder, kind, SMALL_FLAG_CONTEXTS), LEVEL_CONTEXTS + LEVELS[kind & 7],
                 (const step *)&tables + (scan & 0x1FFF), (int16_t *)&tables + (block & 0x3FFF));
   }
@@ -133,6 +134,7 @@ INLINE bool read_block(int kind, uint32_t left, uint32_t upper, const step *scan
 APART void add_large(uint8_t *to) {
   enum { LEVEL_CONTEXTS = 426 };
   cabac coder = *in;
+  cabac_refill(&coder);
   read_levels(&coder, read_places(&coder, LARGE, LARGE_FLAG_CONTEXTS), LEVEL_CONTEXTS, tables.large_scans[h264.qp & 63],
               tables.blocks[0]);
   *in = coder;

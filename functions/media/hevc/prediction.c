@@ -73,11 +73,15 @@ typedef struct {
 
 INLINE int vectors_in_edge(int n) { return (2 * n + LANES - 1) / LANES; }
 
-INLINE uint64_t column_of_8(const uint8_t *top) {
-  uint64_t column = 0;
-  UNROLLED (int y = 0; y < 8; y++) column |= (uint64_t)top[y * CANVAS_STRIDE] << 8 * y;
+// clang-format off
+INLINE v128_t column_from(const uint8_t *top, int count) {
+  v128_t column = wasm_v128_load8_splat(top);
+#define ROW(y) if ((y) < count) column = wasm_v128_load8_lane(top + (y) * CANVAS_STRIDE, column, y);
+  ROW(1) ROW(2) ROW(3) ROW(4) ROW(5) ROW(6) ROW(7) ROW(8) ROW(9) ROW(10) ROW(11) ROW(12) ROW(13) ROW(14) ROW(15)
+#undef ROW
   return column;
 }
+// clang-format on
 
 // A neighbour that is not decoded takes the value of the nearest one that is.
 INLINE neighbours gather(const uint8_t *block, int n, int left_count, int upper_count) {
@@ -91,7 +95,7 @@ INLINE neighbours gather(const uint8_t *block, int n, int left_count, int upper_
   }
   UNROLLED (int i = 0; i < vectors_in_edge(n); i++) {
     const uint8_t *top = block + i * LANES * CANVAS_STRIDE - 1;
-    v128_t left = wasm_u64x2_make(column_of_8(top), n > 4 ? column_of_8(top + 8 * CANVAS_STRIDE) : 0);
+    v128_t left = column_from(top, 2 * n);
     v128_t upper = wasm_v128_load(corner + 1 + i * LANES);
     v128_t places = wasm_i8x16_add(wasm_i8x16_const(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15),
                                    wasm_i8x16_splat(i * LANES));
@@ -262,24 +266,23 @@ INLINE void predict(int at, int log, int mode, int left_count, int upper_count, 
     follow_other_edge(block, n, mode == VERTICAL_MODE);
 }
 
-void hevc_predict_4x4(int at, int mode, int left_count, int upper_count, bool is_luma) {
-  predict(at, 2, mode, left_count, upper_count, is_luma, false);
+void hevc_predict_4x4(int at, int mode, int left_count, int upper_count) {
+  predict(at, 2, mode, left_count, upper_count, true, false);
 }
 
-// Each size is a function of its own, since the JVM engine does not compile one that is very long.
-#define PREDICT_SIZE(log)                                                                                  \
-  static __attribute__((noinline)) void predict_##log(int at, int mode, int left, int upper, bool is_luma, \
-                                                      bool strongly) {                                     \
-    predict(at, log, mode, left, upper, is_luma, strongly);                                                \
-  }
-PREDICT_SIZE(3)
-PREDICT_SIZE(4)
-PREDICT_SIZE(5)
+void hevc_predict_chroma_4x4(int at, int mode, int left_count, int upper_count) {
+  UNROLLED (int i = 0; i < 2; i++)
+    predict((at & 0x3FFF) + i * CB_TO_CR, 2, mode, left_count, upper_count, false, false);
+}
 
-void hevc_predict(int at, int log, int mode, int left_count, int upper_count, bool is_luma, bool may_smooth_strongly) {
-  switch (log) {
-    case 3: return predict_3(at, mode, left_count, upper_count, is_luma, false);
-    case 4: return predict_4(at, mode, left_count, upper_count, is_luma, false);
-    default: return predict_5(at, mode, left_count, upper_count, is_luma, may_smooth_strongly);
-  }
+void hevc_predict_8x8(int at, int mode, int left_count, int upper_count, bool is_luma) {
+  predict(at, 3, mode, left_count, upper_count, is_luma, false);
+}
+
+void hevc_predict_16x16(int at, int mode, int left_count, int upper_count, bool is_luma) {
+  predict(at, 4, mode, left_count, upper_count, is_luma, false);
+}
+
+void hevc_predict_32x32(int at, int mode, int left_count, int upper_count, bool may_smooth_strongly) {
+  predict(at, 5, mode, left_count, upper_count, true, may_smooth_strongly);
 }

@@ -21,11 +21,11 @@ INLINE v128_t counting_from(int first) {
 // The canvas holds the three planes of one coding tree block side by side, each with its neighbouring row and column.
 // It stays in the processor's first cache, and its rows are a constant apart. A prediction reads up to 32 rows below
 // the block, and uses none of those.
-enum { CANVAS_STRIDE = 256, CANVAS_ROWS = 1 + 64 + 32 };
+enum { CANVAS_STRIDE = 256, CANVAS_ROWS = 1 + 64 + 32, CB_TO_CR = 64 };
 extern uint8_t hevc_canvas[CANVAS_ROWS * CANVAS_STRIDE];
 
 INLINE int canvas_offset(int plane, int x, int y) {
-  return (y + 1) * CANVAS_STRIDE + (plane == 0 ? 32 : 80 + 64 * plane) + x;
+  return (y + 1) * CANVAS_STRIDE + (plane == 0 ? 32 : 80 + CB_TO_CR * plane) + x;
 }
 
 // The mask lets the native engine see that the block is within the memory.
@@ -42,5 +42,9 @@ void hevc_prediction_make_tables(void);
 void hevc_prediction_clear(void);
 
 // The counts say how many of the neighbours are decoded, going down and right from the block's corner.
-void hevc_predict_4x4(int at, int mode, int left_count, int upper_count, bool is_luma);
-void hevc_predict(int at, int log, int mode, int left_count, int upper_count, bool is_luma, bool may_smooth_strongly);
+void hevc_predict_4x4(int at, int mode, int left_count, int upper_count);
+void hevc_predict_chroma_4x4(int at, int mode, int left_count, int upper_count);  // Both planes.
+void hevc_predict_8x8(int at, int mode, int left_count, int upper_count, bool is_luma);
+void hevc_predict_16x16(int at, int mode, int left_count, int upper_count, bool is_luma);
+void hevc_predict_32x32(int at, int mode, int left_count, int upper_count,
+                        bool may_smooth_strongly);  // Only luma has it.

@@ -2,6 +2,7 @@
 
 #include "hevc/coding_tree.h"
 #include "hevc/contexts.h"
+#include "hevc/luma_modes.h"
 #include "hevc/prediction.h"
 #include "hevc/residual.h"
 #include "hevc/slice.h"
@@ -26,8 +27,10 @@ static bool decode_picture(decoder *self, bit_reader bits) {
   if (headers->depth > 8 || headers->may_skip_transforms || headers->has_tiles || headers->first_block > 0)
     return false;
   if (!headers->has_qp_deltas && headers->slice_qp > self->max_qp) return false;
-  if (!has_tables)
-    cabac_make_tables(), hevc_residual_make_tables(), hevc_prediction_make_tables(), hevc_transform_make_tables();
+  if (!has_tables) {
+    cabac_make_tables(), hevc_residual_make_tables(), hevc_luma_modes_make_tables();
+    hevc_prediction_make_tables(), hevc_transform_make_tables();
+  }
   has_tables = true;
   size_t area = (size_t)width * height;
   uint8_t *luma = buffer_reserve(&pixels, area + area / 2);
@@ -71,7 +74,9 @@ bool hevc_still_decode(coded_bytes configuration, coded_bytes data, int64_t max_
 void hevc_still_release(void) {
   buffer_free(&payload);
   buffer_free(&pixels);
-  if (has_tables)
-    cabac_clear(), hevc_residual_clear(), hevc_prediction_clear(), hevc_transform_clear(), hevc_tree_clear();
+  if (has_tables) {
+    cabac_clear(), hevc_residual_clear(), hevc_luma_modes_clear();
+    hevc_prediction_clear(), hevc_transform_clear(), hevc_tree_clear();
+  }
   has_tables = false;
 }

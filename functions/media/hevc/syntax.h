@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hevc/contexts.h"
+#include "hevc/luma_modes.h"
 #include "hevc/prediction.h"
 #include "hevc/residual.h"
 
@@ -42,24 +43,6 @@ INLINE int read_qp(int predicted, int below_zero, bool *is_damaged) {
   int allowed = clamp(delta, -qps / 2, qps / 2 - 1), qp = predicted + allowed;
   *is_damaged |= delta != allowed;
   return qp + (qp < -below_zero) * qps - (qp > HEVC_MAX_QP) * qps;
-}
-
-// The mode is one of three that the neighbours' modes make probable, or else the five bins count through the others.
-INLINE int luma_mode(int left, int upper, bool is_probable, int five_bins) {
-  bool is_same = left == upper, is_angular = left > DC_MODE;
-  int unused = left != PLANAR_MODE && upper != PLANAR_MODE ? PLANAR_MODE
-               : left + upper > DC_MODE                    ? DC_MODE
-                                                           : VERTICAL_MODE;
-  int first = is_same && !is_angular ? PLANAR_MODE : left;
-  int lower_angle = is_angular ? 2 + ((left + 29) & 31) : DC_MODE,
-      higher_angle = is_angular ? 2 + ((left - 1) & 31) : VERTICAL_MODE;
-  int second = upper ^ ((upper ^ lower_angle) & -is_same), third = unused ^ ((unused ^ higher_angle) & -is_same);
-  int low = least(first, least(second, third)), high = most(first, most(second, third)), other = five_bins;
-  other += other >= low;
-  other += other >= first + second + third - low - high;
-  other += other >= high;
-  int probable = (first * 0x0101 | second << 16 | third << 24) >> (five_bins & 24) & UINT8_MAX;
-  return other ^ ((other ^ probable) & -is_probable);
 }
 
 INLINE int read_chroma_mode(int luma) {

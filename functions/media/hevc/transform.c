@@ -50,30 +50,26 @@ void hevc_add_residual_4x4(int at, bool is_sine) {
   canvas_store_4x4(block, wasm_u8x16_narrow_i16x8(rows[0], rows[1]));
 }
 
-// The columns and rows that hold coefficients, in eights.
-typedef struct {
-  int columns, rows;
-} extent;
-
-INLINE extent extent_of(uint64_t groups) {
-  uint64_t in_any_column = groups | groups >> 32;
-  in_any_column |= in_any_column >> 16;
-  in_any_column |= in_any_column >> 8;
-  return (extent){(63 - __builtin_clzll(groups)) / 16 + 1, (31 - __builtin_clz((uint8_t)in_any_column)) / 2 + 1};
-}
-
-INLINE void first_pass(int n, extent used) {
-  ROLLED (int strip = 0; strip < 2 * used.columns; strip++) {
-    pass(hevc_coefficients, work.between, n, strip, used.rows, FIRST_SHIFT);
+// Returns how many eights of columns hold coefficients. Each strip of four is transformed only as far down as it has
+// any.
+INLINE int first_pass(int n, uint64_t groups) {
+  int columns = n == 8 ? 1 : (63 - __builtin_clzll(groups)) / 16 + 1;
+  ROLLED (int strip = 0; strip < 2 * columns; strip++, groups >>= 8) {
+    if (n > 8 && (uint8_t)groups == 0) {
+      UNROLLED (int i = 0; i < n / 2; i++) work.between[i / 2 * 8 + (strip & 7)][i % 2] = wasm_i8x16_splat(0);
+      continue;
+    }
+    pass(hevc_coefficients, work.between, n, strip, (31 - __builtin_clz((uint8_t)groups | 1)) / 2 + 1, FIRST_SHIFT);
     UNROLLED (int i = 0; i < n / 2; i++)
       *(volatile v128_t *)&hevc_coefficients[(strip & 7) * 8 + i / 2][i % 2] = wasm_i8x16_splat(0);
   }
+  return columns;
 }
 
-INLINE void add_residual(uint8_t *block, int n, extent used) {
-  first_pass(n, used);
+INLINE void add_residual(uint8_t *block, int n, uint64_t groups) {
+  int columns = first_pass(n, groups);
   ROLLED (int strip = 0; strip < n / 4; strip++, block += 4 * CANVAS_STRIDE) {
-    pass(work.between, work.residuals, n, strip, used.columns, SECOND_SHIFT);
+    pass(work.between, work.residuals, n, strip, columns, SECOND_SHIFT);
     ROLLED (int x = 0; x < n; x += 8) {
       v128_t residuals[4];
       take_residuals(strip, x, residuals);
@@ -86,9 +82,9 @@ INLINE void add_residual(uint8_t *block, int n, extent used) {
 }
 
 void hevc_add_residual(int at, int log, uint64_t groups) {
-  if (log == 3) return add_residual(canvas_at(at), 8, (extent){1, 1});
-  if (log == 4) return add_residual(canvas_at(at), 16, extent_of(groups));
-  add_residual(canvas_at(at), 32, extent_of(groups));
+  if (log == 3) return add_residual(canvas_at(at), 8, 1);
+  if (log == 4) return add_residual(canvas_at(at), 16, groups);
+  add_residual(canvas_at(at), 32, groups);
 }
 
 // Adds the first four residuals or all eight to one row. The other plane of chroma gets zeros.
@@ -121,10 +117,10 @@ INLINE void add_4x4_to_frame(uint8_t *to, int plane, hevc_transform_kind kind, i
   }
 }
 
-INLINE void add_to_frame(uint8_t *to, int n, extent used, int plane, int depth) {
-  first_pass(n, used);
+INLINE void add_to_frame(uint8_t *to, int n, uint64_t groups, int plane, int depth) {
+  int columns = first_pass(n, groups);
   ROLLED (int strip = 0; strip < n / 4; strip++, to += 4 * FRAME_STRIDE) {
-    pass(work.between, work.residuals, n, strip, used.columns, SECOND_SHIFT + 8 - depth);
+    pass(work.between, work.residuals, n, strip, columns, SECOND_SHIFT + 8 - depth);
     UNROLLED (int is_chroma = 0; is_chroma <= (n < 32); is_chroma++) {
       if (n < 32 && is_chroma != (plane > 0)) continue;
       ROLLED (int x = 0; x < n; x += 8) {
@@ -155,18 +151,18 @@ INLINE bool add_if_flat(uint8_t *to, int log, int plane, uint64_t groups, int de
   return true;
 }
 
-#define ADD_AT_DEPTH(depth)                                                                                    \
-  APART void add_larger_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {                         \
-    if (log == 4) return add_to_frame(to, 16, extent_of(groups), plane, depth);                                \
-    add_to_frame(to, 32, extent_of(groups), plane, depth);                                                     \
-  }                                                                                                            \
-  APART void add_8x8_at_##depth(uint8_t *to, int plane) { add_to_frame(to, 8, (extent){1, 1}, plane, depth); } \
-  void hevc_add_4x4_at_##depth(uint8_t *to, int plane, hevc_transform_kind kind) {                             \
-    add_4x4_to_frame(to, plane, kind, depth);                                                                  \
-  }                                                                                                            \
-  void hevc_add_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {                                 \
-    if (add_if_flat(to, log, plane, groups, depth)) return;                                                    \
-    log == 3 ? add_8x8_at_##depth(to, plane) : add_larger_at_##depth(to, plane, log, groups);                  \
+#define ADD_AT_DEPTH(depth)                                                                       \
+  APART void add_larger_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {            \
+    if (log == 4) return add_to_frame(to, 16, groups, plane, depth);                              \
+    add_to_frame(to, 32, groups, plane, depth);                                                   \
+  }                                                                                               \
+  APART void add_8x8_at_##depth(uint8_t *to, int plane) { add_to_frame(to, 8, 1, plane, depth); } \
+  void hevc_add_4x4_at_##depth(uint8_t *to, int plane, hevc_transform_kind kind) {                \
+    add_4x4_to_frame(to, plane, kind, depth);                                                     \
+  }                                                                                               \
+  void hevc_add_at_##depth(uint8_t *to, int plane, int log, uint64_t groups) {                    \
+    if (add_if_flat(to, log, plane, groups, depth)) return;                                       \
+    log == 3 ? add_8x8_at_##depth(to, plane) : add_larger_at_##depth(to, plane, log, groups);     \
   }
 ADD_AT_DEPTH(8)
 ADD_AT_DEPTH(10)

@@ -98,7 +98,8 @@ APART void read_intra_modes(int x, int y, int log, int depth) {
   unit.max_depth = clip->headers.max_transform_depth + unit.splits_at_once;
   int parts = unit.splits_at_once ? 4 : 1, side = 1 << (log - unit.splits_at_once), are_probable = 0, used = 0;
   ROLLED (int i = 0; i < parts; i++) are_probable |= cabac_bin(in, PROBABLE_MODE_CONTEXT) << i;
-  uint64_t peeked = cabac_peek(in);
+  cabac_refill(in);
+  uint64_t peeked = cabac_peek_few(in);
   ROLLED (int i = 0; i < parts; i++, are_probable >>= 1) {
     int part_x = x + i % 2 * side, part_y = y + i / 2 * side, five_bins = peeked_number(peeked << used, 5);
     int left = cell_at(part_x - 1, part_y)->mode_from_dc,

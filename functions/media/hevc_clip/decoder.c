@@ -5,6 +5,7 @@
 
 #include "coding/parameter_sets.h"
 #include "hevc/contexts.h"
+#include "hevc/luma_modes.h"
 #include "hevc/residual.h"
 #include "hevc/transform.h"
 #include "hevc_clip/state.h"
@@ -119,7 +120,8 @@ static bool read_slice(coded_frame *frame, coded_bytes unit, int type) {
       !make_lists(frame))
     return false;
   if (frame->luma == NULL) return true;
-  if (!stream.has_tables) cabac_make_tables(), hevc_residual_make_tables(), hevc_transform_make_tables();
+  if (!stream.has_tables)
+    cabac_make_tables(), hevc_residual_make_tables(), hevc_luma_modes_make_tables(), hevc_transform_make_tables();
   stream.has_tables = true;
   if (is_first) hevc_start_frame();
   if (headers->first_block != hevc_next_block()) return false;
@@ -165,8 +167,10 @@ static bool read_frame(coded_frame *frame) {
 }
 
 static void release(void) {
-  if (stream.has_tables)
-    cabac_clear(), hevc_residual_clear(), hevc_transform_clear(), hevc_release_slices(), hevc_release_coding_tree();
+  if (stream.has_tables) {
+    cabac_clear(), hevc_residual_clear(), hevc_luma_modes_clear(), hevc_transform_clear();
+    hevc_release_slices(), hevc_release_coding_tree();
+  }
   buffer_free(&stream.payload);
   free(stream.headers);
   memset(&stream, 0, sizeof stream);
