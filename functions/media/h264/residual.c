@@ -22,8 +22,8 @@ typedef uint64_t node;
 enum { ENDS = 0x8000, SMALL_FLAG_CONTEXTS = 105, LARGE_FLAG_CONTEXTS = 402 };
 
 static struct {
-  node nodes[8][128];   // By kind of block.
-  uint8_t places[256];  // Of a block's coefficients: twice each, plus one.
+  node nodes[8][256];   // By kind of block, and by the upper byte of a link.
+  uint64_t found[256];  // By that byte: the bit of its place, if that has a coefficient.
   step small_scans[64][16], large_scans[64][64], luma_dc_scan[16], chroma_dc_scan[16];  // The first two are by QP.
   int16_t blocks[4][64], dcs[64];                                                       // Zeros between macroblocks.
 } tables __attribute__((aligned(16)));
@@ -65,6 +65,7 @@ static void make_nodes(int kind, int count) {
 void h264_make_residual_tables(void) {
   static const uint8_t COUNTS[] = {16, 15, 16, 4, 15, 64};
   ROLLED (int kind = 0; kind <= LARGE; kind++) make_nodes(kind, COUNTS[kind]);
+  ROLLED (int i = 0; i < 256; i++) tables.found[i] = (uint64_t)(i % 2) << i / 2 % 64;
   ROLLED (int qp = 0; qp <= H264_MAX_QP; qp++)
     make_scan(tables.small_scans[qp], 4, qp), make_scan(tables.large_scans[qp], 8, qp);
   for (int i = 0; i < 16; i++)
@@ -75,24 +76,28 @@ void h264_release_residual(void) { memset(&tables, 0, sizeof tables); }
 
 INLINE cabac_context *context_at(int index) { return &cabac_state.contexts[index & 511]; }
 
-// Returns how many coefficients there are.
-INLINE uint8_t read_places(cabac *coder, int kind, int first_context) {
-  uint8_t count = 0;
-  for (uint32_t link = FIRST_FLAGS[kind & 7]; !(link & ENDS);) {
-    cabac_refill_if_short(coder);
-    cabac_context *context = &cabac_state.contexts[first_context + (uint8_t)link];
-    uint32_t links = tables.nodes[kind & 7][link >> 8 & 127] >> (*context << 5 & 63);
-    link = __builtin_unpredictable(cabac_is_lps(coder, context)) ? links >> 16 : links;
-    tables.places[count] = link >> 8;
-    count += link >> 8 & 1;
+// Returns a bit for each place that has a coefficient.
+INLINE uint64_t read_places(cabac *coder, int kind, int first_context) {
+  enum { TURNS = 2 };
+  uint64_t places = 0;
+  uint32_t link = FIRST_FLAGS[kind & 7];
+  cabac_refill(coder);
+  for (;; cabac_hold(coder, TURNS)) {
+    UNROLLED (int i = 0; i < TURNS; i++) {
+      cabac_context *context = &cabac_state.contexts[first_context + (uint8_t)link];
+      uint32_t links = tables.nodes[kind & 7][(uint8_t)(link >> 8)] >> (*context << 5 & 63);
+      link = __builtin_unpredictable(cabac_is_lps(coder, context)) ? links >> 16 : links;
+      places |= tables.found[(uint8_t)(link >> 8)];
+      if (link & ENDS) return places;
+    }
   }
-  return count;
 }
 
-INLINE void read_levels(cabac *coder, uint8_t count, int first_context, const step *scan, int16_t *block) {
+INLINE void read_levels(cabac *coder, uint64_t places, int first_context, const step *scan, int16_t *block) {
   enum { MAX_UNARY = 15, MAX_ONES = 15, ABOVE_TWO_CONTEXTS = 5 };
-  for (uint8_t ones_context = 1, larger = 0; count != 0;) {
-    int place = tables.places[--count] >> 1;
+  for (uint8_t ones_context = 1, larger = 0; places != 0;) {
+    int place = 63 - __builtin_clzll(places);
+    places ^= UINT64_C(1) << place;
     uint32_t level = 1;
     if (cabac_bin_in(coder, context_at(first_context) + ones_context)) {
       cabac_context *stored = context_at(first_context) + ABOVE_TWO_CONTEXTS + larger, context = *stored;
@@ -112,47 +117,46 @@ INLINE void read_levels(cabac *coder, uint8_t count, int first_context, const st
   }
 }
 
-// The scan and the block count from the start of `tables`. Returns whether it has any coefficients.
-APART bool read_small(int kind, int neighbours, unsigned scan, unsigned block) {
+// The scan and the block count from the start of `tables`.
+APART void read_small(int kind, unsigned scan, unsigned block) {
   static const uint8_t LEVELS[8] = {0, 10, 20, 30, 39};
   enum { LEVEL_CONTEXTS = 227 };
   cabac coder = *in;
-  bool is_coded = cabac_bin(&coder, CODED_CONTEXTS + 4 * kind + neighbours);
-  if (is_coded) {
-    cabac_refill(&coder);
-    read_levels(&coder, read_places(&coder, kind, SMALL_FLAG_CONTEXTS), LEVEL_CONTEXTS + LEVELS[kind & 7],
-                (const step *)&tables + (scan & 0x1FFF), (int16_t *)&tables + (block & 0x3FFF));
-  }
+  read_levels(&coder, read_places(&coder, kind, SMALL_FLAG_CONTEXTS), LEVEL_CONTEXTS + LEVELS[kind & 7],
+              (const step *)&tables + (scan & 0x3FFF), (int16_t *)&tables + (block & 0x7FFF));
   *in = coder;
-  return is_coded;
 }
 
+// Returns whether it has any coefficients.
 INLINE bool read_block(int kind, uint32_t left, uint32_t upper, const step *scan, int16_t *block) {
-  return read_small(kind, (left & 1) + 2 * (upper & 1), scan - (const step *)&tables, block - (int16_t *)&tables);
+  if (!bin(CODED_CONTEXTS + 4 * kind + (left & 1) + 2 * (upper & 1))) return false;
+  read_small(kind, scan - (const step *)&tables, block - (int16_t *)&tables);
+  return true;
 }
 
 APART void add_large(uint8_t *to) {
   enum { LEVEL_CONTEXTS = 426 };
   cabac coder = *in;
-  cabac_refill(&coder);
   read_levels(&coder, read_places(&coder, LARGE, LARGE_FLAG_CONTEXTS), LEVEL_CONTEXTS, tables.large_scans[h264.qp & 63],
               tables.blocks[0]);
   *in = coder;
   add_transform_8x8(to, FRAME_STRIDE, tables.blocks[0], transform_8, 6);
 }
 
-// In luma, only the first of the two blocks is used.
-INLINE void add_pair(uint8_t *to, int16_t *block, bool is_chroma) {
+// Of luma, the two blocks lie side by side, or only the first is used.
+typedef enum { ONE_OF_LUMA, TWO_OF_LUMA, CB_AND_CR } pairing;
+
+INLINE void add_pair(uint8_t *to, int16_t *block, pairing pairing) {
   lanes rows[4];
   UNROLLED (int i = 0; i < 4; i++)
     rows[i] = load_lanes(block + 8 * i), wasm_v128_store(block + 8 * i, wasm_i8x16_splat(0));
   transform_4(rows), transpose_pairs(rows), transform_4(rows);
   UNROLLED (int i = 0; i < 4; i++, to += FRAME_STRIDE) {
     lanes row = (lanes)rounded_shift((v128_t)rows[i], 6);
-    v128_t before = is_chroma ? wasm_u16x8_load8x8(to) : wasm_u16x8_extend_low_u8x16(wasm_v128_load32_zero(to));
-    store_as_pixels(
-        to, (v128_t)((lanes)before + (is_chroma ? row : __builtin_shufflevector(row, row, 0, 2, 4, 6, 0, 2, 4, 6))),
-        is_chroma ? 8 : 4);
+    if (pairing != CB_AND_CR) row = __builtin_shufflevector(row, row, 0, 2, 4, 6, 1, 3, 5, 7);
+    v128_t before =
+        pairing == ONE_OF_LUMA ? wasm_u16x8_extend_low_u8x16(wasm_v128_load32_zero(to)) : wasm_u16x8_load8x8(to);
+    store_as_pixels(to, (v128_t)((lanes)before + row), pairing == ONE_OF_LUMA ? 4 : 8);
   }
 }
 
@@ -169,26 +173,43 @@ static void transform_luma_dcs(void) {
   for (int i = 0; i < 16; i++) tables.dcs[2 * i] = (values[i] * first_scale(h264.qp) + 2) >> 2;
 }
 
-// The masks are those of `macroblock.coded`.
-INLINE uint32_t read_small_luma(int pattern, bool has_dc, const uint8_t *modes, uint32_t lefts, uint32_t uppers) {
+// The masks are those of `macroblock.coded`. Returns the block's bit of it.
+INLINE uint32_t read_luma_block(int x, int y, bool has_dc, int which, uint32_t coded, uint32_t lefts, uint32_t uppers) {
+  int at = 4 * y + x;
+  uint32_t left = x > 0 ? coded >> (at - 1) : lefts >> (at + 3), upper = (coded << 4 | (uppers >> 12 & 15)) >> at;
+  return read_block(LUMA - has_dc, left, upper, tables.small_scans[h264.qp & 63] + has_dc, tables.blocks[0] + which)
+         << at;
+}
+
+// Each block is predicted from those before it.
+APART uint32_t read_luma_by_modes(int pattern, const uint8_t *modes, uint32_t lefts, uint32_t uppers) {
   uint32_t coded = 0;
-  if (has_dc && read_block(LUMA_DC, lefts >> DC_CODED, uppers >> DC_CODED, tables.luma_dc_scan, tables.dcs))
-    coded = 1 << DC_CODED, transform_luma_dcs();
-  ROLLED (int quarters = has_dc || modes != NULL ? 15 : pattern & 15; quarters != 0; quarters &= quarters - 1) {
-    ROLLED (int quarter = __builtin_ctz(quarters), i = 0; i < 4; i++) {
-      int x = quarter % 2 * 2 + i % 2, y = (quarter & 2) + i / 2, at = 4 * y + x;
-      if (modes != NULL) h264_predict_4x4(x, y, modes[8 * y + x] - 1);
-      uint32_t left = x > 0 ? coded >> (at - 1) : lefts >> (at + 3),
-               upper = y > 0 ? coded >> (at - 4) : uppers >> (at + 12);
-      bool is_coded = pattern >> quarter & 1 && read_block(LUMA - has_dc, left, upper,
-                                                           tables.small_scans[h264.qp & 63] + has_dc, tables.blocks[0]);
-      coded |= is_coded << at;
-      if (has_dc) tables.blocks[0][0] = tables.dcs[(8 * x + 2 * y) & 31], tables.dcs[(8 * x + 2 * y) & 31] = 0;
-      if (is_coded || tables.blocks[0][0] != 0)
-        add_pair(h264.luma + 4 * (y * FRAME_STRIDE + x), tables.blocks[0], false);
-    }
+  ROLLED (int i = 0; i < 16; i++) {
+    int x = (i & 1) + (i >> 1 & 2), y = (i >> 1 & 1) + (i >> 2 & 2);
+    h264_predict_4x4(x, y, modes[8 * y + x] - 1);
+    uint32_t own = pattern >> i / 4 & 1 ? read_luma_block(x, y, false, 0, coded, lefts, uppers) : 0;
+    if (own != 0) coded |= own, add_pair(h264.luma + 4 * (y * FRAME_STRIDE + x), tables.blocks[0], ONE_OF_LUMA);
   }
   return coded;
+}
+
+INLINE uint32_t read_luma_in_pairs(int pattern, bool has_dc, uint32_t lefts, uint32_t uppers) {
+  uint32_t coded = 0;
+  bool has_dcs = has_dc && read_block(LUMA_DC, lefts >> DC_CODED, uppers >> DC_CODED, tables.luma_dc_scan, tables.dcs);
+  if (has_dcs) transform_luma_dcs();
+  ROLLED (int quarters = has_dcs ? 15 : pattern & 15; quarters != 0; quarters &= quarters - 1) {
+    ROLLED (int quarter = __builtin_ctz(quarters), x = quarter % 2 * 2, i = 0; i < 2; i++) {
+      int y = (quarter & 2) + i;
+      uint32_t before = coded;
+      UNROLLED (int which = 0; which < 2; which++) {
+        if (pattern >> quarter & 1) coded |= read_luma_block(x + which, y, has_dc, which, coded, lefts, uppers);
+        int16_t *dc = &tables.dcs[(8 * (x + which) + 2 * y) & 31];
+        if (has_dcs) tables.blocks[0][which] = *dc, *dc = 0;
+      }
+      if (has_dcs || coded != before) add_pair(h264.luma + 4 * (y * FRAME_STRIDE + x), tables.blocks[0], TWO_OF_LUMA);
+    }
+  }
+  return coded | has_dcs << DC_CODED;
 }
 
 INLINE uint32_t read_large_luma(int pattern, const uint8_t *modes) {
@@ -228,7 +249,8 @@ INLINE uint32_t read_chroma(bool has_ac, uint32_t lefts, uint32_t uppers) {
   v128_t dcs = transform_chroma_dcs(qp);
   if (has_ac) {
     UNROLLED (int i = 0; i < 4; i++) memcpy(tables.blocks[i], &(int32_t){dcs[i]}, sizeof(int32_t));
-    ROLLED (int i = 0; i < 4; i++) add_pair(h264.chroma + i / 2 * 4 * FRAME_STRIDE + i % 2 * 8, tables.blocks[i], true);
+    ROLLED (int i = 0; i < 4; i++)
+      add_pair(h264.chroma + i / 2 * 4 * FRAME_STRIDE + i % 2 * 8, tables.blocks[i], CB_AND_CR);
     return coded;
   }
   dcs = rounded_shift(dcs, 6);
@@ -247,6 +269,7 @@ void h264_read_residual(int pattern, bool has_luma_dc, const uint8_t *modes) {
   uint32_t lefts = h264.x > 0 ? own[-1].coded : -own->is_intra,
            uppers = h264.has_above ? upper_macroblock()->coded : -own->is_intra;
   own->coded = own->has_large_transform ? read_large_luma(pattern, modes)
-                                        : read_small_luma(pattern, has_luma_dc, modes, lefts, uppers);
+               : modes != NULL          ? read_luma_by_modes(pattern, modes, lefts, uppers)
+                                        : read_luma_in_pairs(pattern, has_luma_dc, lefts, uppers);
   if (pattern >= 16) own->coded |= read_chroma(pattern >= 32, lefts, uppers);
 }
