@@ -36,7 +36,15 @@ I expected 30% from the fewer registers, and got 5%.
 
 ## Together, and what it costs
 
-With [the writer](6601-the-jpeg-writer-transforms-in-sixteen-bits.md), six small thumbnails take 0.93 to 0.99 of their time, and those of 2,048 pixels about 0.78, or 0.89 for E. `bench codecs --against`, which takes the least of nine
-and ran beside compilers, gave 0.91, 0.88 and 0.69 to 0.81 at 640, 1,024 and 2,048 pixels, and **0.94 to 1.21** below that.
+These are three runs of 31 rounds with the shipped module and [the new writer](6601-the-jpeg-writer-transforms-in-sixteen-bits.md), over the module from before both.
+
+| | 160 pixels | 320 | 640 | 1,024 | 2,048 |
+|---|---|---|---|---|---|
+| A | 0.92 to 1.01 | 0.93 to 0.99 | 0.86 to 0.91 | 0.83 to 0.88 | 0.78 to 0.79 |
+| R | 0.93 to 0.95 | 0.91 to 0.92 | 0.85 to 0.87 | 0.82 to 0.85 | 0.76 |
+| A photograph that was not used for tuning | | 0.89 to 0.97 | | | 0.81 to 0.83 |
+
+So the mean JPEG takes about 0.86 of its time in the mix of phones, and 0.83 in the real mix. With sound, that is about 4% of the mean call (estimated).
+One run of `bench codecs --against`, which takes the least of nine and ran beside compilers, agreed from 640 pixels on. It gave **0.94 to 1.21** below that, and **1.04** for a sheet.
 
 In one run on busy cores, the JVM engine took 1.16 times as long at 320 pixels, and 0.95 at 2,048.
