@@ -28,4 +28,4 @@ Up to 2 KiB in each step's record and each member's row. Only the first 32 objec
 
 ## What the first version got wrong
 
-An outside test of this fix had children raise a counter that their parent had read. The parent was rejected for their writes, because a child only dropped what it had written. It now hands that back as written, also if it fails later. An object that was found missing was not kept either, so a slow workflow could delete a newer output. `WorkflowInputsTest` shows both. What was only listed, or read by a step that failed, is still not kept.
+An outside test of this fix had children raise a counter that their parent had read. The parent was rejected for their writes, because a child only dropped what it had written. It now hands that back as written, also if it fails later. An object that was found missing was not kept either, so a slow workflow could delete a newer output. `WorkflowInputsTest` shows both. What was only listed, or read by a step that failed, was [still not kept](6700-a-slow-workflow-needs-no-bound.md).

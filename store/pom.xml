@@ -22,7 +22,12 @@
 
   <build>
     <plugins>
-      <plugin><groupId>io.github.ascopes</groupId><artifactId>protobuf-maven-plugin</artifactId></plugin>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <!-- A workflow's messages import commit.proto. -->
+        <configuration><embedSourcesInClassOutputs>true</embedSourcesInClassOutputs></configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -68,6 +68,7 @@ import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.workflow.WorkflowFeature;
+import dev.driftwood.invocation.workflow.Workflows;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.net.transport.Transport;
@@ -245,6 +246,7 @@ public final class InvocationService implements AutoCloseable {
         var opened = new OpenedRenditions(settings.intermediates(), functions.functions());
         placement = new SwitchablePlacement(
                 settings.placement(), new RenditionLoadView(peerLoadTable, transport.self(), opened::isCopiedHere));
+        var ranks = new RankClock(clock, Instant.now());
         var handler = new EffectHandler(
                 placement,
                 shipping,
@@ -259,7 +261,9 @@ public final class InvocationService implements AutoCloseable {
                                 admission::noteBeginsToWait,
                                 new RenditionFeature(new CapturedOutputs(drafts, cluster.secret()), opened, store)),
                         cluster.store(),
-                        InstantSource.system()));
+                        InstantSource.system(),
+                        ranks::millis,
+                        new Workflows(cluster.groups(), InstantSource.system(), clock)::findingsOf));
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),
                 handler,
@@ -269,7 +273,6 @@ public final class InvocationService implements AutoCloseable {
                 reuse,
                 attemptHeartbeats,
                 announce);
-        var ranks = new RankClock(clock, Instant.now());
         rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
         var lostWrites = new LostWriteAudit(
                 cluster.groups()::replicas,

@@ -53,7 +53,7 @@ record ListingReadRecord(ListedPage page) {
                 .setAsFolder(list.asFolder());
     }
 
-    private ListingReadRecord showing(EffectAnswer.Listing listing) {
+    ListingReadRecord showing(EffectAnswer.Listing listing) {
         var shown = page.toBuilder().clearKeyHashes().clearVersions().clearLast();
         if (page.getAsFolder()) {
             keysOfEachName(listing).keySet().forEach(name -> shown.addKeyHashes(hashOf(name)));

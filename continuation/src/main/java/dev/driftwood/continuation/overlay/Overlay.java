@@ -11,11 +11,13 @@ import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,6 +108,10 @@ public final class Overlay {
 
     public boolean hasWritten(String key) {
         return drafts.containsKey(key);
+    }
+
+    public Set<String> written() {
+        return Collections.unmodifiableSet(drafts.keySet());
     }
 
     public boolean hasDeleted(String key) {

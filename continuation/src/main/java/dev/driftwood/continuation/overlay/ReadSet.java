@@ -101,6 +101,10 @@ public final class ReadSet {
         return sighting.hasLatest() ? sighting.getLatest() : sighting.getFirst();
     }
 
+    Set<ListingReadRecord> pages() {
+        return Collections.unmodifiableSet(pages);
+    }
+
     Optional<Sighting> of(String key) {
         return Optional.ofNullable(sightings.get(key));
     }

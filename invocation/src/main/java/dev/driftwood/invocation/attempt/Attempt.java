@@ -71,6 +71,8 @@ public final class Attempt implements CommittingAttempt {
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private List<Change> ownChanges = List.of();
     private Ending ownEnding = Ending.getDefaultInstance();
+    private long readBy;
+    private Optional<EarlierReads> earlierReads = Optional.empty();
     private OutsideProgress outside = OutsideProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
@@ -528,6 +530,20 @@ public final class Attempt implements CommittingAttempt {
     /** Adds more fields to the ending. */
     public void endAlsoWith(Ending fields) {
         ownEnding = ownEnding.toBuilder().mergeFrom(fields).build();
+    }
+
+    /** For the commit of a run that has ended at this reading of the {@code RankClock}. */
+    public void noteEndOfReading(long rankMillis, Optional<EarlierReads> earlier) {
+        readBy = rankMillis;
+        earlierReads = earlier;
+    }
+
+    long readBy() {
+        return readBy;
+    }
+
+    Optional<EarlierReads> earlierReads() {
+        return earlierReads;
     }
 
     public List<Change> ownChanges() {

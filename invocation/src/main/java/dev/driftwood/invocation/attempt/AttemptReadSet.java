@@ -2,24 +2,30 @@ package dev.driftwood.invocation.attempt;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.overlay.KeyCommit;
+import dev.driftwood.continuation.overlay.PageDigests;
 import dev.driftwood.continuation.overlay.ReadSet;
 import dev.driftwood.continuation.wire.Content;
 import dev.driftwood.continuation.wire.Sighting;
+import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.EarlierOutputs;
-import dev.driftwood.invocation.wire.WorkflowInput;
 import dev.driftwood.store.commit.KeyStamp;
+import dev.driftwood.store.commit.ReadRanges;
 import dev.driftwood.store.commit.Transaction;
 import dev.driftwood.store.commit.TransactionReadSet;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.wire.MadeFrom;
+import dev.driftwood.store.wire.ReadRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +34,8 @@ import java.util.stream.Stream;
  * <p><b>Why inputs that never rest freeze no output.</b> A run that was held back looks its outputs up before it reads anything again.
  * Those versions cannot be from later inputs than its own. Rivals that would keep spoiling that for one another take turns.
  */
-record AttemptReadSet(Attempt attempt, List<KeyCommit> commits, StoreEffects store) implements TransactionReadSet {
+record AttemptReadSet(Attempt attempt, List<KeyCommit> commits, StoreEffects store)
+        implements TransactionReadSet, EarlierReads.Present {
     /** Call it before each effect. */
     static void beforeReading(Attempt attempt, StoreEffects store) {
         EarlierOutputs wanted = attempt.earlierOutputs();
@@ -59,12 +66,51 @@ record AttemptReadSet(Attempt attempt, List<KeyCommit> commits, StoreEffects sto
 
     @Override
     public Map<ObjectName, Long> fromEarlierSteps() {
-        return attempt.request().getStep().getInputsList().stream()
-                // That version stands for an object which the workflow has written since.
-                .filter(input -> input.getVersion() != Long.MAX_VALUE)
-                .filter(input -> attempt.overlay().lastFound(input.getObject()).isEmpty()
-                        && !attempt.overlay().hasWritten(input.getObject()))
-                .collect(Collectors.toMap(input -> ObjectName.parse(input.getObject()), WorkflowInput::getVersion));
+        return attempt.earlierReads().map(EarlierReads::versions).orElse(Map.of());
+    }
+
+    @Override
+    public MadeFrom describe(boolean listsKeys) {
+        MadeFrom.Builder described = MadeFrom.newBuilder().setReadBy(attempt.readBy());
+        List<ReadRange> ranges = new ArrayList<>();
+        Consumer<String> cover = prefix -> ranges.add(ReadRanges.of(prefix, attempt.readBy()));
+        for (Sighting seen : reads().sightings()) {
+            if (!(listsKeys && ReadSet.latestOf(seen).getExists())
+                    && !attempt.overlay().hasWritten(seen.getKey())) {
+                cover.accept(seen.getKey());
+            }
+        }
+        if (!listsKeys) {
+            PageDigests.of(reads()).forEach(page -> cover.accept(page.getPrefix()));
+            readByRenditions()
+                    .forEach(each ->
+                            cover.accept(RenditionDependencies.questionOf(each).key()));
+        }
+        attempt.earlierReads().ifPresent(earlier -> {
+            described.setWorkflow(earlier.workflow()).setIsUnlisted(earlier.hasOthers());
+            ranges.addAll(earlier.ranges(listsKeys));
+        });
+        return (ranges.isEmpty() ? described : described.addAllRanges(ReadRanges.covering(ranges))).build();
+    }
+
+    @Override
+    public Optional<ObjectName> findOvertaken(Map<ObjectName, MadeFrom> outputs) {
+        return attempt.earlierReads().flatMap(earlier -> earlier.findOvertaken(outputs, this));
+    }
+
+    @Override
+    public StoredKey lookUp(String key) {
+        return store.lookUp(key);
+    }
+
+    @Override
+    public EffectAnswer list(Effect.List list) {
+        return store.listAgain(grants(), Optional.empty()).list(list);
+    }
+
+    @Override
+    public boolean isCurrent(Dependency ofRendition) {
+        return areCurrent(List.of(ofRendition));
     }
 
     @Override
@@ -75,8 +121,12 @@ record AttemptReadSet(Attempt attempt, List<KeyCommit> commits, StoreEffects sto
     @Override
     public boolean haveOthersChanged() {
         return (reads().hasPages() && reads().hasAPageChanged(store.listAgain(grants(), Optional.empty())::list))
-                || !new RenditionDependencies(store, _ -> Optional.empty())
-                        .areCurrent(readByRenditions(), grants().withoutWriting());
+                || !areCurrent(readByRenditions());
+    }
+
+    private boolean areCurrent(List<Dependency> ofRenditions) {
+        return new RenditionDependencies(store, _ -> Optional.empty())
+                .areCurrent(ofRenditions, grants().withoutWriting());
     }
 
     @Override

@@ -86,7 +86,7 @@ public final class StoreEffects {
         this.memory = memory;
     }
 
-    static Optional<ObjectName> nameOf(String key) {
+    public static Optional<ObjectName> nameOf(String key) {
         try {
             return Optional.of(ObjectName.parse(key));
         } catch (InvalidNameException _) {

@@ -249,10 +249,12 @@ public final class CommitLedger {
 
     public Verdict conclude(Entry entry, Ending ofRun, List<AppliedWrite> writes) {
         Ending ending = feature.reword(entry.getRequest(), ofRun);
+        boolean isOfAStep = ending.hasWait() || ending.hasStepInputs();
         Entry ended = entries.end(
-                entry, ending.hasWait() ? ending.toBuilder().clearWait().build() : ending, writes);
-        feature.ended(
-                entry, ending.hasWait() ? ended.toBuilder().setEnding(ending).build() : ended);
+                entry,
+                isOfAStep ? ending.toBuilder().clearWait().clearStepInputs().build() : ending,
+                writes);
+        feature.ended(entry, isOfAStep ? ended.toBuilder().setEnding(ending).build() : ended);
         return Verdict.newBuilder().setGranted(true).setEntry(ended).build();
     }
 

@@ -3,12 +3,11 @@ package dev.driftwood.invocation.workflow;
 import dev.driftwood.invocation.home.CommitLedger;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.InputSummary;
 import dev.driftwood.invocation.wire.Workflow;
-import dev.driftwood.invocation.wire.WorkflowInput;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowMember.Phase;
 import dev.driftwood.invocation.wire.WorkflowWait;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -109,10 +108,7 @@ record MemberTransitions(WorkflowTableEditor rows, Workflow.Builder workflow, Co
 
     private void report(WorkflowMember.Builder child, Ending.Builder ending, long now) {
         WorkflowMember.Builder parent = member(child, child.getParent()).toBuilder();
-        List<WorkflowInput> learnt = WorkflowInputs.merge(
-                parent.getInputsOfChildrenList(),
-                WorkflowInputs.merge(child.getInputsList(), child.getInputsOfChildrenList()));
-        parent.clearInputsOfChildren().addAllInputsOfChildren(learnt);
+        handBack(parent, WorkflowInputs.merge(child.getInputs(), child.getInputsOfChildren()));
         child.clearEnding();
         if (ending.hasFault()) {
             child.setReport(ChildResultsCodec.ofFailure(ending.getFault(), parent.getReportsSize()));
@@ -130,6 +126,15 @@ record MemberTransitions(WorkflowTableEditor rows, Workflow.Builder workflow, Co
         rows.save(child);
         workflow.setChildrenEnded(workflow.getChildrenEnded() + 1);
         awaitChildren(parent.setChildrenLeft(parent.getChildrenLeft() - 1), now);
+    }
+
+    /** A failure tells its parent something too. The child itself would be retried from its checkpoint. */
+    void noteInputsOfFailure(WorkflowMember.Builder child, InputSummary inputs) {
+        rows.save(handBack(member(child, child.getParent()).toBuilder(), inputs));
+    }
+
+    private static WorkflowMember.Builder handBack(WorkflowMember.Builder parent, InputSummary inputs) {
+        return parent.setInputsOfChildren(WorkflowInputs.merge(parent.getInputsOfChildren(), inputs));
     }
 
     /** Ends its sleep, or those of its descendants. */

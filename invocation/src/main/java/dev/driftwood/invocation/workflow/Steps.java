@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.workflow;
 
 import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Workflow;
 import dev.driftwood.invocation.wire.WorkflowMember;
@@ -63,7 +64,7 @@ public final class Steps {
     static Request requestOf(WorkflowTable rows, Workflow workflow, WorkflowMember member) {
         Request start = workflow.getRequest();
         WorkflowStep.Builder step = next(workflow, member).toBuilder();
-        step.addAllInputs(WorkflowInputs.ofNextStep(rows, member));
+        step.setInputs(WorkflowInputs.ofNextStep(rows, member)).setStartedRank(InvocationNumber.rankMillisOf(start));
         if (start.hasOrigin()) {
             // The writes for a deletion's event need no object.
             step.setOrigin(start.getOrigin().toBuilder()

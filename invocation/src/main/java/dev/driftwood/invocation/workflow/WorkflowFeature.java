@@ -21,6 +21,7 @@ import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.attempt.SupersededException;
 import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.MemberFindings;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.invocation.wire.WorkflowWait;
@@ -41,10 +42,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Has a step start from its member's saved continuation, and makes the next one a write of that step. Any other call meets only a check. */
-public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource clock) implements Feature {
+/**
+ * Has a step start from its member's saved continuation, and makes the next one a write of that step. Any other call meets only a check.
+ *
+ * @param ranks reads the {@code RankClock}
+ * @param findings asks a step's home for all that its member relies on
+ */
+public record WorkflowFeature(
+        Feature inner,
+        ObjectCalls store,
+        InstantSource clock,
+        LongSupplier ranks,
+        Function<WorkflowStep, MemberFindings> findings)
+        implements Feature {
+    /** A step's findings share a log entry with its result or its children's arguments, and get what those leave of this. */
+    private static final int MOST_BYTES_OF_FINDINGS = 256 << 10;
+
+    private static final int LEAST_BYTES_OF_FINDINGS = 8 << 10;
+
     /** In a state's metadata: how many checkpoints its member had made with it. */
     private static final String CHECKPOINTS = "checkpoints";
 
@@ -101,9 +121,30 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
     public void ended(Attempt attempt, Outcome outcome) throws PermanentFailureException {
         inner.ended(attempt, outcome);
         WorkflowStep step = attempt.request().getStep();
-        if (!attempt.request().hasStep() || !(outcome instanceof Outcome.Succeeded)) {
+        if (!attempt.request().hasStep() || attempt.task().isPresent()) {
+            attempt.noteEndOfReading(ranks.getAsLong(), Optional.empty());
             return;
         }
+        boolean hasSucceeded = outcome instanceof Outcome.Succeeded;
+        if (hasSucceeded) {
+            noteSuccess(attempt, step);
+        }
+        RunFindings run = RunFindings.of(
+                step.getInputs(),
+                attempt.overlay(),
+                hasSucceeded ? attempt.overlay().written() : Set.of(),
+                attempt.capture().getDependenciesList(),
+                ranks.getAsLong());
+        attempt.noteEndOfReading(
+                run.ended(),
+                Optional.of(new OvertakenOutputs(Steps.of(attempt.request()), attempt.overlay(), run, findings)));
+        int room = Math.max(
+                LEAST_BYTES_OF_FINDINGS,
+                MOST_BYTES_OF_FINDINGS - attempt.ending(outcome).getSerializedSize());
+        attempt.endAlsoWith(Ending.newBuilder().setStepInputs(run.pack(room)).build());
+    }
+
+    private void noteSuccess(Attempt attempt, WorkflowStep step) {
         if (step.getCheckpoints() > 0 && attempt.ownChanges().isEmpty()) {
             attempt.commitAlso(
                     new Change(Steps.stateOf(step), Optional.empty(), new KeyEdit.Delete(), 0),
@@ -111,7 +152,6 @@ public record WorkflowFeature(Feature inner, ObjectCalls store, InstantSource cl
         }
         String object = attempt.origin().getObject();
         attempt.endAlsoWith(Ending.newBuilder()
-                .addAllStepInputs(WorkflowInputs.after(step, attempt.overlay()))
                 .setStepDeletedItsObject(attempt.overlay().hasDeleted(object)
                         && store.open(ObjectName.parse(object), StoreEffects.patience(0))
                                 .isPresent())

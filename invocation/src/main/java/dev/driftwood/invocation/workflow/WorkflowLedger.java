@@ -1,10 +1,13 @@
 package dev.driftwood.invocation.workflow;
 
 import dev.driftwood.invocation.home.CommitLedger;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.StepFindings;
+import dev.driftwood.invocation.wire.StepInputs;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowMember.Phase;
@@ -82,8 +85,8 @@ final class WorkflowLedger extends WorkflowRules {
         WorkflowMember.Builder member = endTurn(member(step.getMember()));
         StepEnd end = StepEnd.of(ending);
         count(member, end, unfinished);
+        noteInputs(member, end, unfinished.getRequest(), ending.getStepInputs());
         if (!(end instanceof StepEnd.Failed)) {
-            member.clearInputs().clearInputsOfChildren().addAllInputs(ending.getStepInputsList());
             workflow.setHasDeletedItsObject(workflow.getHasDeletedItsObject() || ending.getStepDeletedItsObject());
         }
         Ending.Builder outcome = Ending.newBuilder().setLog(ending.getLog());
@@ -93,6 +96,30 @@ final class WorkflowLedger extends WorkflowRules {
             goOn(member, overruled(end, step), outcome, now);
         }
         rows.save(workflow.build());
+    }
+
+    /** Nobody hears what the root has found when it ends, nor what a step has that the platform fails. */
+    private void noteInputs(WorkflowMember.Builder member, StepEnd end, Request step, StepInputs inputs) {
+        if (end instanceof StepEnd.Failed(var fault)) {
+            if (member.getNumber() == 0 || !fault.getOfFunction()) {
+                return;
+            }
+            members.noteInputsOfFailure(member, inputs.getSummary());
+        } else {
+            member.clearInputsOfChildren().setInputs(inputs.getSummary());
+        }
+        if (!inputs.getFindings().isEmpty() && (member.getNumber() > 0 || end instanceof StepEnd.Suspended)) {
+            rows.saveFindings(
+                    member.build(),
+                    inputs.getQuestions(),
+                    StepFindings.newBuilder()
+                            .setFindings(inputs.getFindings())
+                            .setBegan(InvocationNumber.rankMillisOf(step))
+                            .setEnded(inputs.getEnded())
+                            .setHasFailed(end instanceof StepEnd.Failed)
+                            .setAccount(member.getAccount())
+                            .build());
+        }
     }
 
     /** A member of a workflow that is stopping fails, whatever its step came to. */

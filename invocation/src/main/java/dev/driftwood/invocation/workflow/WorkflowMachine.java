@@ -7,13 +7,14 @@ import dev.driftwood.invocation.home.LedgerTable;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowReport;
+import dev.driftwood.invocation.wire.WorkflowStep;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 
-/** Runs the {@link WorkflowLedger} for commands that are no invocation's. A query is a workflow's id, or else as for a {@link HomeMachine}. */
+/** Runs the {@link WorkflowLedger} for commands that are no invocation's. A query is a workflow's id, or one of the {@link FindingsTable}, or else as for a {@link HomeMachine}. */
 public final class WorkflowMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(14);
 
@@ -46,6 +47,9 @@ public final class WorkflowMachine implements ReplicatedMachine {
                     .setLastKeyHash(context.range().last())
                     .build()
                     .toByteString();
+        } else if (query.startsWith(FindingsTable.QUERY)) {
+            WorkflowStep step = LedgerTable.parse(WorkflowStep.parser(), query.substring(FindingsTable.QUERY.size()));
+            return new FindingsTable(rows).knownTo(step).toByteString();
         }
         return query.startsWith(FailureIndex.QUERY)
                 ? FailureIndex.search(table, query, context.range()).toByteString()

@@ -127,7 +127,8 @@ abstract sealed class WorkflowRules permits WorkflowLedger, V51WorkflowLedger {
     private WorkflowReport forget(WorkflowCommand.Forget forget) {
         WorkflowReport.Builder more = WorkflowReport.newBuilder();
         workflow.setIsExpired(true);
-        for (int dropped = 0; dropped < MEMBERS_AT_ONCE && !rows.isEntryFull(); dropped++) {
+        boolean hasFindings = !rows.removeSomeFindings(id);
+        for (int dropped = 0; !hasFindings && dropped < MEMBERS_AT_ONCE && !rows.isEntryFull(); dropped++) {
             WorkflowMember last = member(workflow.getChildren());
             if (last.getHasState() && !(forget.hasDeletedState() && forget.getDeletedState() == last.getNumber())) {
                 more.setStateToDelete(last.getNumber());

@@ -22,6 +22,7 @@ import java.util.stream.StreamSupport;
  * <pre>
  *   'w' | id | 0                        Workflow
  *   'w' | id | 0 | member:4             WorkflowMember
+ *   'w' | id | 0 | 255 | ...            see {@link FindingsTable}
  *   'r' | millis:8 | id | 0 | member:4  turn:8, of the members that are ready, by since when
  *   'z' | millis:8 | id | 0 | member:4  turn:8, of those that sleep, by until when
  *   'y' | clock:8 | id | 0 | member:4   turn:8, of the same, by the {@link WorkflowClock}

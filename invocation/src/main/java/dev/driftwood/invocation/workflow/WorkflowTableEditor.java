@@ -8,6 +8,7 @@ import dev.driftwood.invocation.failure.FailureIndex;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.wire.StepFindings;
 import dev.driftwood.invocation.wire.Workflow;
 import dev.driftwood.invocation.wire.WorkflowMember;
 import dev.driftwood.invocation.wire.WorkflowMember.Phase;
@@ -79,6 +80,33 @@ final class WorkflowTableEditor extends WorkflowTable {
         table.delete(keyOf(member.getWorkflow(), member.getNumber()));
     }
 
+    void saveFindings(WorkflowMember member, ByteString questions, StepFindings findings) {
+        ByteString key = new FindingsTable(this).keyOf(member, findings.getHasFailed(), questions);
+        int replaced = table.get(key).map(ByteString::size).orElse(0);
+        charge(findings.getAccount(), findings.getSerializedSize() - replaced);
+        table.put(key, findings.toByteString());
+    }
+
+    /** Returns whether none are left. */
+    boolean removeSomeFindings(String workflow) {
+        ByteString prefix = FindingsTable.prefixOf(workflow);
+        int removed = 0;
+        for (var row : table.scan(prefix, TableView.endOf(prefix))) {
+            if (removed++ == WorkflowRules.MEMBERS_AT_ONCE || table.isEntryFull()) {
+                return false;
+            }
+            removeFindings(row);
+        }
+        return true;
+    }
+
+    private void removeFindings(TableView.Entry row) {
+        charge(
+                parse(StepFindings.parser(), row.value()).getAccount(),
+                -row.value().size());
+        table.delete(row.key());
+    }
+
     void setClock(long millis) {
         setNumber(table, CLOCK, millis);
     }
@@ -103,6 +131,8 @@ final class WorkflowTableEditor extends WorkflowTable {
             }
             if (idLength == name.length() - 1) {
                 remove(parse(Workflow.parser(), row.value()));
+            } else if (name.length() > idLength + 1 + Integer.BYTES) {
+                removeFindings(row);
             } else {
                 remove(parse(WorkflowMember.parser(), row.value()));
             }

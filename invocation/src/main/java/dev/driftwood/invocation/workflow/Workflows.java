@@ -7,6 +7,7 @@ import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.LedgerTable;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.MemberFindings;
 import dev.driftwood.invocation.wire.WorkflowCommand;
 import dev.driftwood.invocation.wire.WorkflowMember.Phase;
 import dev.driftwood.invocation.wire.WorkflowReport;
@@ -43,9 +44,19 @@ public record Workflows(GroupCalls groups, InstantSource wallClock, MonotonicClo
     }
 
     public Optional<WorkflowReport> find(String id) {
+        return parse(query(id, ByteString.copyFromUtf8(id)));
+    }
+
+    /** All that the step's member relies on. */
+    public MemberFindings findingsOf(WorkflowStep step) {
+        ByteString query = FindingsTable.QUERY.concat(
+                step.toBuilder().clearInputs().build().toByteString());
+        return LedgerTable.parse(MemberFindings.parser(), query(step.getWorkflow(), query));
+    }
+
+    private ByteString query(String id, ByteString query) {
         try {
-            return parse(groups.query(
-                    InvocationIds.homeOf(id), WorkflowMachine.ID, ByteString.copyFromUtf8(id), deadline()));
+            return groups.query(InvocationIds.homeOf(id), WorkflowMachine.ID, query, deadline());
         } catch (NotApplied e) {
             throw unavailable(e);
         }

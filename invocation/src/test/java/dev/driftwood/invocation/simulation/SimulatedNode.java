@@ -145,7 +145,9 @@ final class SimulatedNode implements InvocationRecovery.Runner, GatewayNode {
                 new AttemptCommitter(coordinator, effects),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
-                new WorkflowFeature(Feature.NONE, store, world.wallClock()));
+                new WorkflowFeature(Feature.NONE, store, world.wallClock(), world.wallClock()::millis, _ -> {
+                    throw new AssertionError("a simulated workflow only appends, so it replaces no output");
+                }));
         Instant bootedAt = world.bootedAt;
         surroundings = new InvocationRecovery.Surroundings(
                 homes,

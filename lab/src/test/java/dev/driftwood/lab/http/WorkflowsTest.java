@@ -48,8 +48,8 @@ class WorkflowsTest {
     private record Post(String path, String key, String body) {}
 
     private static final String SCRIPT = """
-            const { kind, log, name, depth, count } = driftwood.args;
-            const note = (line) => driftwood.appendBlind(log, `${line}\\n`);
+            const { kind, log, name, depth, count, how } = driftwood.args;
+            const note = (line, to = log) => driftwood.appendBlind(to, `${line}\\n`);
             const codeOf = (work) => { try { work(); } catch (error) { return error.code; } };
             const kinds = {
               pipeline() {
@@ -96,12 +96,44 @@ class WorkflowsTest {
                 driftwood.fetch(`${name}/after`, { method: "POST", body: "last", afterCommit: true });
               },
               copy() {
-                const source = `${log}.source`;
-                const text = depth ? driftwood.call("", { kind: "show", name: source }).trim() : driftwood.readText(source);
+                const text = kinds[how](`${log}.in/`);
+                if (name) note(`${name} has read`, `${log}.log`);
                 while (name && !driftwood.stat(name)) driftwood.sleep(100);
                 driftwood.write(log, text);
               },
-              show: () => console.log(driftwood.readText(name)),
+              read: (folder) => driftwood.readText(`${folder}source`),
+              last: (folder, others = 40) => (Array.from({ length: others }, (_, n) => driftwood.stat(`${folder}${n}`)), kinds.read(folder)),
+              many: (folder) => kinds.last(folder, 300),
+              list: (folder) => `${driftwood.list(folder).map((entry) => entry.size)}`,
+              child: (folder) => driftwood.call("", { kind: "show", name: folder }).trim(),
+              children: (folder) => driftwood.callAll("", Array.from({ length: 40 }, (_, n) => ({ kind: "show", name: folder, count: 39 - n }))).at(-1).trim(),
+              failure(folder) { try { driftwood.call("", { kind: "tell", name: folder }); } catch (error) { return error.message; } },
+              show: () => console.log(count ? driftwood.stat(`${name}${count}`) : kinds.read(name)),
+              tell: () => driftwood.fail("found", kinds.read(name)),
+              siblings() {
+                driftwood.stat(`${log}.tally`);
+                driftwood.callAll("", ["raise", "report", "overwrite"].map((kind) => ({ kind, log })));
+              },
+              raise: () => driftwood.write(`${log}.tally`, "1"),
+              report() {
+                while (!driftwood.stat(`${log}.tally`)) driftwood.sleep(100);
+                driftwood.write(log, "reported");
+                driftwood.write(`${log}.done`, "");
+              },
+              overwrite() {
+                while (!driftwood.stat(`${log}.done`)) driftwood.sleep(100);
+                driftwood.write(log, "overwritten");
+              },
+              drain() {
+                const names = driftwood.list(`${name}/`).map((entry) => entry.name);
+                note(`${name} has listed`, `${log}.log`);
+                while (!driftwood.stat(`${log}.go`)) driftwood.sleep(100);
+                driftwood.callAll("", names.map((name) => ({ kind: "count", log, name })));
+              },
+              count() {
+                driftwood.delete(name);
+                driftwood.write(log, `${Number(driftwood.readText(log)) + driftwood.readText(`${name.split("/")[0]}/one`).length}`);
+              },
               mover() {
                 driftwood.delete(name);
                 driftwood.checkpoint();
@@ -438,29 +470,103 @@ class WorkflowsTest {
                 .withTimeout(PATIENCE);
     }
 
+    /** The last column says whether the later writer is a workflow too. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void aSlowWorkflowReplacesNoOutputThatIsFromALaterVersionOfWhatItOrItsChildRead(int depth) {
-        String output = "box/copy" + depth;
-        send(owner, "PUT", "/" + output + ".source", "old").orThrow();
-        start(
-                owner,
-                "slow" + depth,
-                "script",
-                Map.of("kind", "copy", "log", output, "depth", depth, "name", output + ".go"));
-        await().atMost(PATIENCE)
-                .until(() -> send(owner, "GET", "/v1/workflows/slow" + depth, "")
-                                .json()
-                                .path("steps")
-                                .asInt()
-                        > 1);
-        send(owner, "PUT", "/" + output + ".source", "new").orThrow();
-        start(owner, "quick" + depth, "script", Map.of("kind", "copy", "log", output, "depth", depth));
-        assertThat(awaitEnd(owner, "quick" + depth).path("state").asText()).isEqualTo("succeeded");
-        send(owner, "PUT", "/" + output + ".go", "").orThrow();
+    @CsvSource({
+        "read,read,true", "child,child,true", "last,read,false", "children,read,false", "list,list,true",
+                "list,list,false",
+        "list,read,false", "failure,read,false", "read,list,false", "read,many,false", "many,many,true",
+                "read,last,true"
+    })
+    void aSlowWorkflowReplacesNoOutputThatIsFromALaterStateOfWhatItHasFound(
+            String slow, String quick, boolean isWorkflow) {
+        String id = String.join("-", "slow", slow, quick, String.valueOf(isWorkflow));
+        String output = "box/" + id;
+        send(owner, "PUT", "/" + output + ".in/source", "old").orThrow();
+        startCopy(id, output, slow);
+        send(owner, "PUT", "/" + output + ".in/source", "newer").orThrow();
+        if (isWorkflow) {
+            startCopy(id + "-rival", output, quick);
+            assertThat(finishCopy(id + "-rival").path("state").asText()).isEqualTo("succeeded");
+        } else {
+            copy(output, quick);
+        }
 
-        assertThat(awaitEnd(owner, "slow" + depth).at("/error/code").asText()).isEqualTo("write_rejected");
-        assertThat(lines(output)).containsExactly("new");
+        assertThat(finishCopy(id).at("/error/code").asText()).isEqualTo("write_rejected");
+        assertThat(lines(output)).containsExactly(quick.equals("list") ? "5" : "newer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read", "many", "list"})
+    void aWorkflowReplacesWhatIsFromBeforeItsInputsThoughTheyHaveChangedSince(String how) {
+        String output = "box/later-" + how;
+        send(owner, "PUT", "/" + output + ".in/source", "old").orThrow();
+        copy(output, how);
+        startCopy("first-" + how, output, how);
+        send(owner, "PUT", "/" + output + ".in/source", "newer").orThrow();
+        startCopy("second-" + how, output, how);
+        send(owner, "PUT", "/" + output + ".in/source", "the newest").orThrow();
+
+        assertThat(finishCopy("first-" + how).path("state").asText()).isEqualTo("succeeded");
+        assertThat(finishCopy("second-" + how).path("state").asText()).isEqualTo("succeeded");
+        assertThat(lines(output)).containsExactly(how.equals("list") ? "5" : "newer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"children", "many", "list"})
+    void aWorkflowWhoseInputsAreCurrentReplacesALaterOutput(String how) {
+        String output = "box/current-" + how;
+        send(owner, "PUT", "/" + output + ".in/source", "old").orThrow();
+        startCopy("current-" + how, output, how);
+        copy(output, "list");
+
+        assertThat(finishCopy("current-" + how).path("state").asText()).isEqualTo("succeeded");
+    }
+
+    @Test
+    void aChildReplacesItsSiblingsOutputThoughAnotherHasChangedWhatTheirParentRead() {
+        start(owner, "siblings", "script", Map.of("kind", "siblings", "log", "box/siblings"));
+
+        assertThat(awaitEnd(owner, "siblings").at("/error/message").asText()).isEmpty();
+        assertThat(lines("box/siblings")).containsExactly("overwritten");
+    }
+
+    @Test
+    void workflowsThatEmptyTheirOwnFoldersShareACounter() {
+        List<String> folders = List.of("left", "right");
+        send(owner, "PUT", "/box/one", "1").orThrow();
+        send(owner, "PUT", "/box/drained", "0").orThrow();
+        for (String folder : folders) {
+            List.of("a", "b", "c")
+                    .forEach(key ->
+                            send(owner, "PUT", "/box/" + folder + "/" + key, "").orThrow());
+            start(owner, folder, "script", Map.of("kind", "drain", "name", "box/" + folder, "log", "box/drained"));
+        }
+        await().atMost(PATIENCE).until(() -> lines("box/drained.log").size() == folders.size());
+        send(owner, "PUT", "/box/drained.go", "").orThrow();
+
+        assertThat(folders)
+                .allSatisfy(id -> assertThat(
+                                awaitEnd(owner, id).at("/error/message").asText())
+                        .isEmpty());
+        assertThat(lines("box/drained")).containsExactly("6");
+    }
+
+    /** Returns once it has read, and waits to write. */
+    private static void startCopy(String id, String output, String how) {
+        start(owner, id, "script", Map.of("kind", "copy", "log", output, "how", how, "name", "box/go/" + id));
+        await().atMost(PATIENCE).until(() -> lines(output + ".log").contains("box/go/" + id + " has read"));
+    }
+
+    private static JsonNode finishCopy(String id) {
+        send(owner, "PUT", "/box/go/" + id, "").orThrow();
+        return awaitEnd(owner, id);
+    }
+
+    private static void copy(String output, String how) {
+        String arguments = Json.compact(Map.of("kind", "copy", "log", output, "how", how));
+        send(owner, "POST", "/v1/functions/script/invocations", arguments, "Idempotency-Key", output.replace('/', '-'))
+                .orThrow();
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -295,12 +296,16 @@ public final class PreparedChanges {
     }
 
     private Optional<CommitResult> checkInputs(List<Reply> suspects, Deadline deadline) {
-        Optional<Reply> overtaken = suspects.stream()
-                .filter(reply -> inputs.isOvertaken(reply.answer(), deadline))
-                .findFirst();
+        if (suspects.isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<ObjectName> overtaken = inputs.asRead()
+                .findOvertaken(suspects.stream()
+                        .collect(Collectors.toMap(
+                                reply -> reply.change().name(),
+                                reply -> reply.answer().getMadeFrom())));
         if (overtaken.isPresent()) {
-            return Optional.of(
-                    new CommitResult.Rejected(overtaken.get().change().name(), WriteResult.Reason.OVERTAKEN));
+            return Optional.of(new CommitResult.Rejected(overtaken.get(), WriteResult.Reason.OVERTAKEN));
         }
         Optional<ObjectName> changed = suspects.stream()
                 .filter(reply -> !inputs.wasFoundBeforeReading(reply.change().name(), reply.answer()))

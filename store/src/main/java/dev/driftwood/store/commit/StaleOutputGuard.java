@@ -23,6 +23,7 @@ final class StaleOutputGuard {
     private final TransactionReadSet inputs;
     private final Map<ObjectName, KeyStamp> stamps;
     private final Map<ObjectName, Long> earlier;
+    private final boolean hasEarlierSteps;
     private final MadeFrom wire;
     private final StagedRowResolver rows;
     private final ShardPort shards;
@@ -33,9 +34,13 @@ final class StaleOutputGuard {
         this.inputs = set.inputs();
         this.stamps = inputs.oldest();
         this.earlier = inputs.fromEarlierSteps();
-        this.wire = inputs.hasOthers() || stamps.size() + earlier.size() > OutputProvenance.MAX_LISTED
-                ? encode(Map.of(), Map.of()).setIsUnlisted(true).build()
-                : encode(stamps, inputs.newest()).build();
+        boolean listsKeys = !inputs.hasOthers() && stamps.size() + earlier.size() <= OutputProvenance.MAX_LISTED;
+        MadeFrom described = inputs.describe(listsKeys);
+        this.hasEarlierSteps = !earlier.isEmpty() || described.getIsUnlisted();
+        MadeFrom.Builder keys = listsKeys
+                ? encode(stamps, inputs.newest())
+                : encode(Map.of(), Map.of()).setIsUnlisted(true);
+        this.wire = keys.mergeFrom(described).build();
     }
 
     /** A write is judged by the oldest state that it may be made from, and remembered by the newest. */
@@ -61,17 +66,8 @@ final class StaleOutputGuard {
                 && (write.hasPut() || write.hasDelete())) {
             // What an earlier step found is older than any look at the output, so the shard has to compare it.
             write.setMadeFrom(
-                    wire.toBuilder().setClearedThrough(earlier.isEmpty() ? inputs.versionBeforeReading(output) : 0));
+                    wire.toBuilder().setClearedThrough(hasEarlierSteps ? 0 : inputs.versionBeforeReading(output)));
         }
-    }
-
-    /** Whether the output is from a later version of what an earlier step found, which no second run could mend. */
-    boolean isOvertaken(Applied refusal, Deadline deadline) {
-        return earlier.entrySet().stream()
-                .filter(input -> refusal.getLaterInputsList()
-                        .contains(input.getKey().hash().value()))
-                .anyMatch(input ->
-                        KeyStamp.of(rows.look(input.getKey(), deadline)).version() != input.getValue());
     }
 
     boolean wasFoundBeforeReading(ObjectName output, Applied refusal) {

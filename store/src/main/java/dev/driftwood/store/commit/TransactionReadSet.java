@@ -1,7 +1,9 @@
 package dev.driftwood.store.commit;
 
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.wire.MadeFrom;
 import java.util.Map;
+import java.util.Optional;
 
 /** What the writer of a {@link ChangeSet} has read. The defaults suit one that has only looked up each of some keys once. */
 public interface TransactionReadSet {
@@ -16,6 +18,20 @@ public interface TransactionReadSet {
     /** The versions of further keys, which it found too long ago to be run again for them. */
     default Map<ObjectName, Long> fromEarlierSteps() {
         return Map.of();
+    }
+
+    /**
+     * Its time, its workflow and its ranges, and whether earlier steps have read more than their keys.
+     *
+     * @param listsKeys whether the write names the keys that this run has found. If not, the ranges must cover them
+     */
+    default MadeFrom describe(boolean listsKeys) {
+        return MadeFrom.getDefaultInstance();
+    }
+
+    /** Of these outputs, one that is from a later state of what an earlier step found, which no second run could mend. */
+    default Optional<ObjectName> findOvertaken(Map<ObjectName, MadeFrom> outputs) {
+        return Optional.empty();
     }
 
     /** Whether it has read more than those keys, as by a listing. */

@@ -35,7 +35,8 @@ public sealed interface WriteResult {
         TOO_LARGE("the object would be larger than 5 GiB"),
         OBJECT_DELETED("the object has been deleted"),
         /** A commit finds this, and no shard does. */
-        OVERTAKEN("it has been made from a later version of an object that this workflow read before a checkpoint");
+        OVERTAKEN(
+                "it may be from a later state of what this workflow read or listed before a checkpoint, which has changed");
 
         private final String message;
 

@@ -121,13 +121,16 @@ final class KeyChange {
 
     /** A refusal with the number of the last version, if that or an earlier one may have been made from later inputs than this write. */
     Optional<Applied.Builder> newerOutput() {
-        return write.hasMadeFrom()
-                        && write.getOverrides() != last.lastNumber()
-                        && new OutputProvenance(last.previous()).mayBeNewerThan(write.getMadeFrom())
-                ? Optional.of(Applied.newBuilder()
-                        .setMayBeOlderThan(last.lastNumber())
-                        .addAllLaterInputs(new OutputProvenance(last.previous()).laterInputsThan(write.getMadeFrom())))
-                : Optional.empty();
+        if (!write.hasMadeFrom()
+                || write.getOverrides() == last.lastNumber()
+                || !new OutputProvenance(last.previous()).mayBeNewerThan(write.getMadeFrom())) {
+            return Optional.empty();
+        }
+        Applied.Builder refusal = Applied.newBuilder().setMayBeOlderThan(last.lastNumber());
+        return Optional.of(
+                write.getMadeFrom().getWorkflow() == 0
+                        ? refusal
+                        : refusal.setMadeFrom(last.previous().getMadeFrom()));
     }
 
     /** A check makes no version, and gives 0. */
