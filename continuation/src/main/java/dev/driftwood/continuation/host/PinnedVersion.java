@@ -54,7 +54,7 @@ record PinnedVersion(String key, long version, long size, Optional<UncommittedVe
                 .map(UncommittedVersion::getBytes)
                 .orElseThrow(() -> new Failure(
                         Failed.REJECTED,
-                        "it wrote and removed " + key + " before a checkpoint, and that was too large to save"));
+                        key + " was removed or replaced, and too large to save at a checkpoint or saved by 0.3.0"));
     }
 
     /** For a file that does not exist yet, or whose old contents do not matter. */

@@ -65,6 +65,7 @@ public final class Steps {
         Request start = workflow.getRequest();
         WorkflowStep.Builder step = next(workflow, member).toBuilder();
         step.setInputs(WorkflowInputs.ofNextStep(rows, member)).setStartedRank(InvocationNumber.rankMillisOf(start));
+        step.setResumesV51State(member.getHasState() && member.getStateBytes() == 0);
         if (start.hasOrigin()) {
             // The writes for a deletion's event need no object.
             step.setOrigin(start.getOrigin().toBuilder()

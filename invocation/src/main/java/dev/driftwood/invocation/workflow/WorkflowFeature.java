@@ -229,6 +229,11 @@ public record WorkflowFeature(
                                 ? Optional.of(bytes)
                                 : Optional.empty());
             }
+            for (int index = 0; index < checkpoint.open().size(); index++) {
+                if (mayBeAnothers(checkpoint.open().get(index))) {
+                    return new EffectAnswer.Uncommitted(index, Optional.empty());
+                }
+            }
             feature.save(attempt, checkpoint, rest);
             return new EffectAnswer.Saved();
         }
@@ -236,6 +241,10 @@ public record WorkflowFeature(
         /** A version that was opened before a checkpoint would be just as gone for any other attempt. */
         private EffectAnswer performAfterAnyWait(Effect effect, Continuation rest, ReadBuffer buffer)
                 throws PermanentFailureException, SupersededException {
+            if (readIn(effect).filter(this::mayBeAnothers).isPresent()) {
+                return new EffectAnswer.Rejected(
+                        effect.placedAs().key() + " has changed since a checkpoint; open the object again");
+            }
             try {
                 if (attempt.request().getStep().getCheckpoints() > 0) {
                     readIn(effect)
@@ -250,6 +259,14 @@ public record WorkflowFeature(
                 }
                 return new EffectAnswer.Rejected(gone.getMessage() + "; open the object again after a checkpoint");
             }
+        }
+
+        private boolean mayBeAnothers(Effect.Read read) {
+            WorkflowStep step = attempt.request().getStep();
+            return step.getResumesV51State()
+                    && !attempt.overlay().covers(read)
+                    && !isOpenedInThisStep(read)
+                    && !new V51OpenVersions(feature.store(), step).isItsOwn(read);
         }
 
         private static Optional<Effect.Read> readIn(Effect effect) {

@@ -16,10 +16,12 @@ final class StoredWorkflows implements StoredData.Feature {
         old.send("PUT", "/flows", "");
         old.put("flows/book", BOOK);
         old.ask("PUT", "/v1/functions/waits", release.module("waits")).orThrow();
-        List.of("ending", "failing", "sleeping", "polling", "calling").forEach(by -> start(old, by));
+        List.of("ending", "failing", "sleeping", "polling", "calling", "scratch", "polling-scratch")
+                .forEach(by -> start(old, by));
         awaitState(old, "ending", "succeeded");
         awaitState(old, "failing", "failed");
-        List.of("sleeping", "polling", "first", "second")
+        awaitState(old, "scratch", "failed");
+        List.of("sleeping", "polling", "polling-scratch", "first", "second")
                 .forEach(log -> Api.until(() -> old.text("flows/" + log), text -> !text.isEmpty()));
         wakes = Api.until(() -> find(old, "sleeping"), record -> record.hasNonNull("wakes"))
                 .path("wakes")
@@ -40,7 +42,9 @@ final class StoredWorkflows implements StoredData.Feature {
     @Override
     public void assertCarriedOnBy(Api api) {
         start(api, "ending");
+        api.put("flows/removed", "another");
         api.put("flows/gate", "open");
+        api.send("POST", "/v1/workflows/scratch/retry", "");
         api.send("POST", "/v1/workflows/failing/retry", "");
         api.send("DELETE", "/v1/workflows/sleeping", "");
 
@@ -49,6 +53,9 @@ final class StoredWorkflows implements StoredData.Feature {
         assertEndedOnce(api, "calling", BOOK.repeat(3));
         assertEndedOnce(api, "ending", BOOK);
         assertThat(List.of("flows/first", "flows/second")).map(api::text).containsOnly("began ended");
+        assertThat(List.of("scratch", "polling-scratch"))
+                .map(id -> awaitState(api, id, "failed").at("/error/code").asText())
+                .containsOnly("rejected");
         awaitState(api, "sleeping", "cancelled");
         assertThat(api.text("flows/sleeping")).isEqualTo("began ");
     }
