@@ -14,6 +14,7 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
@@ -113,6 +114,14 @@ class WorkflowsTest {
               siblings() {
                 driftwood.stat(`${log}.tally`);
                 driftwood.callAll("", ["raise", "report", "overwrite"].map((kind) => ({ kind, log })));
+              },
+              listers: () => driftwood.callAll("", [{ kind: "copy", log, how: "list", name: `${log}.done` }, { kind: "relist", log }]),
+              relist() {
+                while (!driftwood.stat(`${log}.log`)) driftwood.sleep(100);
+                driftwood.write(`${log}.in/source`, "newer");
+                driftwood.checkpoint();
+                driftwood.write(log, kinds.list(`${log}.in/`));
+                driftwood.write(`${log}.done`, "");
               },
               raise: () => driftwood.write(`${log}.tally`, "1"),
               report() {
@@ -529,6 +538,17 @@ class WorkflowsTest {
 
         assertThat(awaitEnd(owner, "siblings").at("/error/message").asText()).isEmpty();
         assertThat(lines("box/siblings")).containsExactly("overwritten");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A child can replace what its sibling has made from a later listing", with = "the index")
+    void aChildReplacesNothingThatItsSiblingHasMadeFromALaterListing() {
+        send(owner, "PUT", "/box/listers.in/source", "old").orThrow();
+        start(owner, "listers", "script", Map.of("kind", "listers", "log", "box/listers"));
+        awaitEnd(owner, "listers");
+
+        assertThat(lines("box/listers")).isNotEmpty();
+        assertThat(lines("box/listers")).as("the index").containsExactly("5");
     }
 
     @Test
