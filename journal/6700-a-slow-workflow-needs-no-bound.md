@@ -40,6 +40,10 @@ Each output of a function has 7 more bytes in its write and its version. A step 
 
 Some steps are now rejected that did no harm: where a rival read under the same prefix later and the input has changed, even by the workflow's own write. What does not fit counts as changed, which is beyond about 6,000 objects in a step or 30,000 in a workflow.
 
+## What the first version got wrong
+
+A review ran one workflow that looked at 200 objects in each step and saved its progress. Its own earlier write was a suspect, so each step fetched all findings, and was rejected once those passed 2 MiB. The root now never suspects its own workflow, and findings that are too many reject only for another's write. A child that has read much and rewrites an output still asks at each step.
+
 ## Left
 
 An output that the step looks at is taken to be updated, so the writers that it has forgotten, 256 inputs or 32 prefixes ago, do not count. Otherwise a shared counter would reject every workflow whose listing has changed. Two members that both list are not protected from each other.

@@ -90,7 +90,7 @@ record OvertakenOutputs(WorkflowStep step, Overlay overlay, RunFindings run, Fun
         }
         MemberFindings earlier = log.apply(step);
         if (earlier.getIsPartial()) {
-            return Optional.of(suspects.getFirst().output());
+            return suspects.stream().filter(this::isFromAnotherSinceTheStart).map(Rivals::output).findFirst();
         }
         var known = new KnownInputs(earlier, run.findings());
         return known.ofEarlierSteps()
@@ -119,16 +119,21 @@ record OvertakenOutputs(WorkflowStep step, Overlay overlay, RunFindings run, Fun
 
     /** Spares home the question whenever an output is from before the workflow began. */
     private boolean mayBeAhead(Rivals rivals) {
-        boolean hasOwnInputs = step.getCheckpoints() > 0;
-        return rivals.lastUse() >= step.getStartedRank()
-                || rivals.ranges().stream().anyMatch(range -> range.getReadBy() >= step.getStartedRank())
-                || (hasOwnInputs
+        // All other members are in the root's past, and a child's first step has only what its parent found.
+        boolean mayLagASibling = step.getMember() > 0 && step.getCheckpoints() > 0;
+        return isFromAnotherSinceTheStart(rivals)
+                || (mayLagASibling
                         && hasOthers()
                         && isUsedByThis(rivals.usesOfAll().values()))
                 || named().anyMatch(input -> useOf(input.getObject(), rivals)
                         .filter(use -> use.version() > input.getVersion())
-                        .filter(use -> hasOwnInputs || use.workflow() != workflow())
+                        .filter(use -> mayLagASibling || use.workflow() != workflow())
                         .isPresent());
+    }
+
+    private boolean isFromAnotherSinceTheStart(Rivals rivals) {
+        return rivals.lastUse() >= step.getStartedRank()
+                || rivals.ranges().stream().anyMatch(range -> range.getReadBy() >= step.getStartedRank());
     }
 
     private boolean isUsedByThis(Collection<Use> uses) {

@@ -123,6 +123,14 @@ class WorkflowsTest {
                 driftwood.write(log, kinds.list(`${log}.in/`));
                 driftwood.write(`${log}.done`, "");
               },
+              survey() {
+                if (depth) return driftwood.call("", { kind, log });
+                for (let step = 0; step < 14; step++) {
+                  for (let n = 0; n < 200; n++) driftwood.stat(`${log}/${"x".repeat(900)}${step}-${n}`);
+                  driftwood.write(log, `${step}`);
+                  driftwood.checkpoint();
+                }
+              },
               raise: () => driftwood.write(`${log}.tally`, "1"),
               report() {
                 while (!driftwood.stat(`${log}.tally`)) driftwood.sleep(100);
@@ -549,6 +557,15 @@ class WorkflowsTest {
 
         assertThat(lines("box/listers")).isNotEmpty();
         assertThat(lines("box/listers")).as("the index").containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aMemberThatHasFoundMoreThanHomeCanTellStillReplacesItsOwnOutput(int depth) {
+        start(owner, "survey" + depth, "script", Map.of("kind", "survey", "log", "box/survey" + depth, "depth", depth));
+
+        assertThat(awaitEnd(owner, "survey" + depth).at("/error/message").asText()).isEmpty();
+        assertThat(lines("box/survey" + depth)).containsExactly("13");
     }
 
     @Test

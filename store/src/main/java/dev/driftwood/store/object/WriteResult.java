@@ -36,7 +36,7 @@ public sealed interface WriteResult {
         OBJECT_DELETED("the object has been deleted"),
         /** A commit finds this, and no shard does. */
         OVERTAKEN(
-                "it may be from a later state of what this workflow read or listed before a checkpoint, which has changed");
+                "another may have made it from a later state of what this workflow read or listed before a checkpoint");
 
         private final String message;
 
