@@ -90,7 +90,10 @@ record OvertakenOutputs(WorkflowStep step, Overlay overlay, RunFindings run, Fun
         }
         MemberFindings earlier = log.apply(step);
         if (earlier.getIsPartial()) {
-            return suspects.stream().filter(this::isFromAnotherSinceTheStart).map(Rivals::output).findFirst();
+            return suspects.stream()
+                    .filter(this::isFromAnotherSinceTheStart)
+                    .map(Rivals::output)
+                    .findFirst();
         }
         var known = new KnownInputs(earlier, run.findings());
         return known.ofEarlierSteps()

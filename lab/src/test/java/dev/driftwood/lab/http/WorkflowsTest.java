@@ -564,7 +564,8 @@ class WorkflowsTest {
     void aMemberThatHasFoundMoreThanHomeCanTellStillReplacesItsOwnOutput(int depth) {
         start(owner, "survey" + depth, "script", Map.of("kind", "survey", "log", "box/survey" + depth, "depth", depth));
 
-        assertThat(awaitEnd(owner, "survey" + depth).at("/error/message").asText()).isEmpty();
+        assertThat(awaitEnd(owner, "survey" + depth).at("/error/message").asText())
+                .isEmpty();
         assertThat(lines("box/survey" + depth)).containsExactly("13");
     }
 
