@@ -36,6 +36,7 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
         OriginRecord fresh = wanted.toBuilder()
                 .setId(draw())
                 .setRequest(draw())
+                .setSpell(draw())
                 .setCopyMark(KeyHash.of(sourceOf(wanted)).value())
                 .build();
         var saved = new AtomicReference<>(Optional.<OriginRecord>empty());
@@ -57,6 +58,7 @@ public record BucketOrigins(Catalog catalog, ShardClient shards, InstantSource w
         return fresh.toBuilder()
                 .setId((!old.getIsDone() || (old.getIsPaused() && isSameName) ? old : fresh).getId())
                 .setCopyMark((isSameSource || (!old.getIsDone() && isSameName) ? old : fresh).getCopyMark())
+                .setSpell((isSameSource && !old.getIsDone() && old.getSpell() != 0 ? old : fresh).getSpell())
                 .setLacksUntilMillis(Math.max(old.getLacksUntilMillis(), old.getIsPaused() ? wallClock.millis() : 0))
                 .setUpgradedMillis(old.getUpgradedMillis())
                 .build();

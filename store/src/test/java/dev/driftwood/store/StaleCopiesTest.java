@@ -4,13 +4,16 @@ import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.OriginRecord;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The origin deletes objects that have been copied. */
@@ -50,6 +53,49 @@ class StaleCopiesTest extends OriginScenario {
         copyTheRest();
 
         assertThat(read("cat")).contains("purr");
+    }
+
+    @Test
+    void whatAFinishedMoveHasLeftOutlastsTheOldStore() {
+        origin.put("cat", "meow");
+        copyTheRest();
+        origin.objects.remove("cat");
+        origin.put("straggler", "late");
+
+        store.origins().settings().forget(BUCKET, deadline());
+        follow(RECORD.toBuilder().setCopiesRest(true));
+        awaitDone();
+
+        assertThat(list("", "", 10)).containsExactly("cat", "straggler");
+    }
+
+    enum Change {
+        REMOVAL,
+        ANOTHER_ADDRESS,
+        OWN_TAGS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soDoesACopyFromBeforeAChange(Change change) {
+        origin.put("cat", "meow");
+        read("cat");
+        OriginRecord.Builder next = RECORD.toBuilder().setCopiesRest(true);
+        switch (change) {
+            case REMOVAL -> store.origins().settings().remove(BUCKET, deadline());
+            case ANOTHER_ADDRESS -> next.setEndpoint("http://empty");
+            case OWN_TAGS ->
+                store.write(
+                        new Mutation.SetAttribute(name("cat"), MetadataRules.TAGS, "a=b", OptionalLong.empty()),
+                        deadline());
+        }
+        origin.objects.remove("cat");
+
+        follow(next);
+        startTheCopier();
+        awaitDone();
+
+        assertThat(read("cat")).contains("meow");
     }
 
     @Test

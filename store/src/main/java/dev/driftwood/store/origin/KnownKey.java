@@ -2,6 +2,7 @@ package dev.driftwood.store.origin;
 
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.MetadataRules;
+import dev.driftwood.store.wire.CopyNote;
 import dev.driftwood.store.wire.FetchRequest.Reach;
 import dev.driftwood.store.wire.ListedAtOrigin;
 import dev.driftwood.store.wire.OriginRecord;
@@ -15,6 +16,15 @@ record KnownKey(Version newest, OriginRecord origin) {
     /** Only such a version gives way to the origin's later objects. Any other is the bucket's own. */
     boolean isCopy() {
         return newest.getIsCopy() && newest.getCopyNote().getMark() == origin.getCopyMark();
+    }
+
+    /** An owner may empty the old store once a following has ended, and another address may never have had the object. */
+    boolean goesWithItsObject() {
+        CopyNote note = newest.getCopyNote();
+        return isCopy()
+                && note.getSpell() != 0
+                && note.getSpell() == origin.getSpell()
+                && note.getOwnAttributesCount() == 0;
     }
 
     boolean hasTheBytesOf(ListedAtOrigin listed) {

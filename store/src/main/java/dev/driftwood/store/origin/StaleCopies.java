@@ -5,18 +5,22 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.OriginFailure;
+import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.peer.ShardSweep;
 import dev.driftwood.store.wire.OriginRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the copies whose objects the origin has deleted since. A listing can leave keys out, so it only names suspects, and the origin
  * must then say of each that it has no such key. What was written here is no copy, which the delete's shard checks once more.
  */
 record StaleCopies(Origins.Node node, Origins origins, String bucket, OriginRecord origin) {
+    private static final Logger log = LoggerFactory.getLogger(StaleCopies.class);
 
     /** Goes through one page of the keys here. Returns where to go on. */
     Optional<String> dropSomeAfter(String after, Pace pace) throws OriginFailure, InterruptedException {
@@ -35,12 +39,14 @@ record StaleCopies(Origins.Node node, Origins origins, String bucket, OriginReco
         for (var known : node.knownAmong(bucket, List.copyOf(unlisted), origin, sittingOutACrash())
                 .entrySet()) {
             pace.goOn();
-            if (known.getValue().isCopy() && isGone(known.getKey())) {
+            if (known.getValue().goesWithItsObject() && isGone(known.getKey())) {
                 var drop = new Mutation.DropCopy(
                         ObjectName.of(bucket, known.getKey()),
                         known.getValue().newest().getNumber(),
                         origin);
-                var _ = node.store().write(drop, node.patience());
+                if (node.store().write(drop, node.patience()) instanceof WriteResult.Written) {
+                    log.info("Deleted {}, since its origin has", drop.name());
+                }
             }
         }
         return page.next();

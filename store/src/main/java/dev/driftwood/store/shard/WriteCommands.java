@@ -114,7 +114,10 @@ public final class WriteCommands {
 
     private static Write.Builder asCopyFrom(OriginRecord origin, Write.Builder write) {
         return write.setCopiedFrom(origin.getId())
-                .setCopyNote(CopyNote.newBuilder().setMark(origin.getCopyMark()).setRequest(origin.getRequest()));
+                .setCopyNote(CopyNote.newBuilder()
+                        .setMark(origin.getCopyMark())
+                        .setRequest(origin.getRequest())
+                        .setSpell(origin.getSpell()));
     }
 
     private static long orNow(long millis, Instant now) {
