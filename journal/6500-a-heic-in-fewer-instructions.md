@@ -40,8 +40,21 @@ Each row is over the one before it. Instructions are in millions.
 | Straight code for a group's flags, a bin appended by one addition, and tables for scaling | 1.01, 0.99 | 1,130, 510 |
 | A table of probable modes, columns gathered into lanes, and both planes of chroma in one call | 0.99, 0.99 | 1,076, 488 |
 
-Together they leave 0.82 of the generated photo's instructions, 0.83 of an iPhone's and 0.82 of the real-shaped one's, and 0.90, 0.91 and 0.92 of their time. Clips of HEVC share the reader:
-the generated one has 0.87 of its instructions and 0.94 of its time, and an iPhone's 0.94 and 0.96. Zen 4 was not at hand.
+Together they leave 0.82 of the generated photo's instructions, 0.83 of an iPhone's and 0.82 of the real-shaped one's. **The time gains less, and varies from process to process:** the generated photo took 0.90, 0.93 and 0.97 in three runs.
+In the worst of those, the real-shaped one took 0.95, and seven phones' photos 0.94 to 0.96. Three of the seven had not been looked at. Zen 4 was not at hand, so what the instructions are worth there is unknown.
+
+Clips of HEVC share the reader. The generated one has 0.87 of its instructions and 0.94 of its time, an iPhone's 0.94 and 0.96, and three other phones' took 0.96, 0.98 and 1.03 of theirs.
+
+One run of `bench codecs --rounds 5 --against`, beside the full test suite, has these changes and those to the resizer and the JPEG writer:
+
+| Over the code before both | 160 pixels | 320 | 640 | 1,024 | 2,048 |
+|---|---|---|---|---|---|
+| The generated HEIC | 0.99 | 0.91 | 0.92 | 0.94 | 0.80 |
+| The real-shaped one | | 0.90 | | | 0.89 |
+
+Previews of H.264, of HEVC and of real-shaped H.264 each took 0.95.
+
+Old and new code gave the same verdict, and the same checksum of pixels if they gave any, for 1,200 damaged tiles of six photos and for 120 damaged clips. On the JVM engine an iPhone's photo took 1.01 to 1.31 times as long, in three single calls on a busy core.
 
 ## What failed
 

@@ -12,6 +12,8 @@ Residuals are 69% of the generated clip's instructions, 64% of the real-shaped o
 | Places are gathered in a mask, two flags share a poll, and a block without coefficients costs no call | 538, 1,279, 1,077 | |
 | Two blocks of luma are transformed at once, unless the second is predicted from the first | 526, 1,258, 987 | All three changes: 0.96, 0.96, 0.91 |
 
+Of two clips that had not been looked at, a phone's in 4K took 0.945 of its time, and one of 6 Mbit/s with B-frames 1.00.
+
 A flag now takes 39 instructions. I guessed that its chain of 11 cycles was the limit, and replaced the machine of nodes by loading both next contexts ahead, which makes a chain of 8 or 9. That had 58 instructions,
 and took 1.01 to 1.02 of the time. It was not committed.
 
