@@ -86,8 +86,12 @@ public final class FileService {
     }
 
     public void serveOn(Transport transport) {
-        transport.serveParcels(PUSH, (chunk, _) -> RpcPayload.of(reply(push(chunk))));
-        transport.serve(SEAL, (request, _) -> reply(seal(request)));
+        transport.serveParcels(
+                PUSH,
+                (chunk, _) -> RpcPayload.of(
+                        reply(push(chunk.message().getTicket(), chunk.message().getPosition(), chunk.attachment()))));
+        transport.serveParcels(
+                SEAL, (request, _) -> RpcPayload.of(reply(seal(request.message(), request.attachment()))));
         transport.serve(
                 PROGRESS,
                 (ticket, _) -> DiskProgress.newBuilder()
@@ -110,13 +114,12 @@ public final class FileService {
                 .build();
     }
 
-    private Status push(RpcPayload<PushChunk> chunk) throws CallFailed.Refused {
-        long position = chunk.message().getPosition();
+    private Status push(Ticket ticket, long position, ByteBuffer chunk) throws CallFailed.Refused {
         if (position < 0 || position > MAX_POSITION) {
             throw new CallFailed.Refused("no file reaches position " + position);
         }
         try {
-            blobStore.receive(chunk.message().getTicket(), position, chunk.attachment());
+            blobStore.receive(ticket, position, chunk);
             return Status.DONE;
         } catch (DiskFullException _) {
             return Status.DISK_FULL;
@@ -125,7 +128,14 @@ public final class FileService {
         }
     }
 
-    private Status seal(SealFile request) {
+    private Status seal(SealFile request, ByteBuffer lastChunk) throws CallFailed.Refused {
+        Status stored = lastChunk.hasRemaining()
+                ? push(request.getFile().getTicket(), request.getPosition(), lastChunk)
+                : Status.DONE;
+        // A repeat needs no room if the first has sealed the file.
+        if (stored != Status.DONE && !blobStore.has(request.getFile())) {
+            return stored;
+        }
         deletionFence.claim(request.getFile().getTicket());
         try {
             blobStore.seal(request.getFile());

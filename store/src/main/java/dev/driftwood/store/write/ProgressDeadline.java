@@ -10,7 +10,7 @@ import java.util.Optional;
  */
 final class ProgressDeadline {
     /** Up to here, a file has one deadline for all its steps, as a small value has. */
-    private static final long SHORT_FILE_BYTES = 2 << 20;
+    static final long SHORT_FILE_BYTES = 2 << 20;
 
     /** Up to here, its client is promised an answer in bounded time, so only the bytes beyond a short file earn any. */
     private static final long BOUNDED_FILE_BYTES = 4 << 20;

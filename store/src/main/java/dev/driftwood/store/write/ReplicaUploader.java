@@ -125,9 +125,15 @@ final class ReplicaUploader {
         }
     }
 
+    /** A short file's last chunk goes with the request to seal, which saves a round trip. A longer one earns time with each chunk. */
     private Status deliver() throws IOException, CallFailed, InterruptedException {
-        for (long from = delivered, waiting; (waiting = spool.awaitBytesPast(from)) > 0; from = delivered) {
-            int length = (int) Math.min(waiting, spool.stepBytes());
+        while (true) {
+            long from = delivered;
+            long waiting = spool.awaitBytesPast(from);
+            int length = Math.clamp(waiting, 0, spool.stepBytes());
+            if (waiting <= 0 || (from + length <= ProgressDeadline.SHORT_FILE_BYTES && spool.endsBy(from + length))) {
+                return seal(from, length);
+            }
             Status status = destination.push(spool, ticket, from, length, Deadline.after(CALL_PATIENCE));
             if (status != Status.DONE) {
                 return status;
@@ -141,10 +147,18 @@ final class ReplicaUploader {
             }
             spool.signal();
         }
+    }
+
+    private Status seal(long from, int length) throws IOException, CallFailed {
         long size = spool.size();
         StoredFile file =
                 StoredFile.newBuilder().setTicket(ticket).setSize(size).build();
-        return destination.seal(spool, file, Deadline.after(CALL_PATIENCE.plus(timeToSeal(size))));
+        Status status =
+                destination.seal(spool, file, from, length, Deadline.after(CALL_PATIENCE.plus(timeToSeal(size))));
+        if (status == Status.DONE) {
+            delivered = from + length;
+        }
+        return status;
     }
 
     static Duration timeToSeal(long size) {

@@ -95,6 +95,12 @@ final class SpoolFile implements AutoCloseable {
         return written.length() - position;
     }
 
+    /** Whether the file is finished, and has no byte past {@code position}. */
+    boolean endsBy(long position) {
+        Written now = written;
+        return now.finished() && now.length() <= position;
+    }
+
     /** Waits for something that uploaders {@linkplain #signal signal}. Returns whether it came true. */
     synchronized boolean await(BooleanSupplier condition, Deadline deadline) {
         try {

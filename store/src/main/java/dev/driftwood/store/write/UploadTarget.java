@@ -1,14 +1,17 @@
 package dev.driftwood.store.write;
 
+import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.RpcPayload;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.file.PartialFile;
 import dev.driftwood.store.peer.FileService;
+import dev.driftwood.store.wire.FileReply;
 import dev.driftwood.store.wire.FileReply.Status;
 import dev.driftwood.store.wire.PushChunk;
 import dev.driftwood.store.wire.SealFile;
@@ -25,8 +28,9 @@ sealed interface UploadTarget {
     Status push(SpoolFile spool, Ticket ticket, long position, int length, Deadline deadline)
             throws IOException, CallFailed;
 
-    /** {@code DONE} means that the whole file has passed its checksums there, and is synced. */
-    Status seal(SpoolFile spool, StoredFile file, Deadline deadline) throws IOException, CallFailed;
+    /** Brings the last chunk, which may be empty. {@code DONE} means that the whole file has passed its checksums there, and is synced. */
+    Status seal(SpoolFile spool, StoredFile file, long position, int length, Deadline deadline)
+            throws IOException, CallFailed;
 
     /** See {@link BlobStore#progressTowards}. */
     long progress(Ticket ticket, Deadline deadline) throws CallFailed;
@@ -45,11 +49,13 @@ sealed interface UploadTarget {
         }
 
         @Override
-        public Status seal(SpoolFile spool, StoredFile file, Deadline deadline) throws IOException {
+        public Status seal(SpoolFile spool, StoredFile file, long position, int length, Deadline deadline)
+                throws IOException {
             Optional<PartialFile> draft = spool.wholeOnDisk();
             if (draft.isEmpty()) {
                 return Status.DISK_FULL;
             }
+            draft.get().syncIfDue(position, length);
             custody.claim(file.getTicket());
             shelf.seal(file, draft.get());
             return Status.DONE;
@@ -65,27 +71,35 @@ sealed interface UploadTarget {
         @Override
         public Status push(SpoolFile spool, Ticket ticket, long position, int length, Deadline deadline)
                 throws IOException, CallFailed {
+            PushChunk chunk = PushChunk.newBuilder()
+                    .setTicket(ticket)
+                    .setPosition(position)
+                    .build();
+            return send(FileService.PUSH, chunk, spool, position, length, deadline);
+        }
+
+        @Override
+        public Status seal(SpoolFile spool, StoredFile file, long position, int length, Deadline deadline)
+                throws IOException, CallFailed {
+            SealFile request =
+                    SealFile.newBuilder().setFile(file).setPosition(position).build();
+            return send(FileService.SEAL, request, spool, position, length, deadline);
+        }
+
+        private <Q extends MessageLite> Status send(
+                Rpc<Q, FileReply> rpc, Q request, SpoolFile spool, long position, int length, Deadline deadline)
+                throws IOException, CallFailed {
             ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(length);
             try {
                 ByteBuffer bytes = memory.nioBuffer(0, length);
                 spool.read(position, bytes);
-                PushChunk chunk = PushChunk.newBuilder()
-                        .setTicket(ticket)
-                        .setPosition(position)
-                        .build();
                 return transport
-                        .callParcel(holder, FileService.PUSH, new RpcPayload<>(chunk, bytes.flip()), deadline)
+                        .callParcel(holder, rpc, new RpcPayload<>(request, bytes.flip()), deadline)
                         .message()
                         .getStatus();
             } finally {
                 memory.release();
             }
-        }
-
-        @Override
-        public Status seal(SpoolFile spool, StoredFile file, Deadline deadline) throws CallFailed {
-            SealFile request = SealFile.newBuilder().setFile(file).build();
-            return transport.call(holder, FileService.SEAL, request, deadline).getStatus();
         }
 
         @Override
