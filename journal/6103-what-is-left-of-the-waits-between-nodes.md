@@ -29,7 +29,6 @@ On 240 machines one round trip took 6 to 10 ms, and not the idle network's 2, si
 | The node's threads are confined to one core of three | Two nodes, five turns: 14.1 ms of their CPU a call against 15.9, while they were still warming, which favoured it. Their waits for a core rose from 18 ms to 27. Keeping guests off that core gained no more. Not kept, since loads of small calls need every core |
 | Witnesses are told of an entry while it is being synced | Not built. After a power cut a majority could have promised an entry that nobody has |
 | The gateway asks a follower for its term while it asks the leader | Not built. It saves one round trip and no request, and the gateway would have to judge generations and revivals |
-| A fork checks its ended tasks' reads side by side | Not built. These are 0.3 of a call's 1.6 look-ups, and up to five in series for a contact sheet. It is safe for keys, whose stamps never recur, but not for listings, and it needs threads that the simulator controls |
 
 ## The node's CPU
 

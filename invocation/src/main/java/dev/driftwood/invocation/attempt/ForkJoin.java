@@ -13,6 +13,7 @@ import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -112,17 +114,35 @@ final class ForkJoin {
     }
 
     private void countInOrder() {
+        Queue<Boolean> verdicts = new ArrayDeque<>();
         while (counted <= lastThatCounts() && ended.containsKey(counted)) {
             Reads reads = ended.get(counted).getReads();
             boolean lackedALookUp = !startedWithLookUps.contains(counted)
                     && parent.overlay().reads().disagreesWith(reads);
             handsOnLookUps |= lackedALookUp;
-            if (lackedALookUp || (lastBegunInTurn != counted && areOutdated.test(reads))) {
+            if (lackedALookUp || (lastBegunInTurn != counted && isNextOutdated(verdicts))) {
                 runAgain(counted);
             } else {
                 counted++;
             }
         }
+    }
+
+    /**
+     * Checks that task's reads together with those of the next few that have ended. A key's state never recurs, so all keys that pass were
+     * as they had been read at the moment when these checks began. A listing can change back, so a task that has listed is checked alone.
+     */
+    private boolean isNextOutdated(Queue<Boolean> verdicts) {
+        if (verdicts.isEmpty()) {
+            List<Reads> together = IntStream.rangeClosed(counted, Math.min(lastThatCounts(), counted + width - 1))
+                    .mapToObj(ended::get)
+                    .takeWhile(task -> task != null && task.getReads().getListedCount() == 0)
+                    .map(TaskEnding::getReads)
+                    .toList();
+            Reads next = Objects.requireNonNull(ended.get(counted)).getReads();
+            verdicts.addAll(copies.inParallel(together.isEmpty() ? List.of(next) : together, areOutdated::test));
+        }
+        return verdicts.remove();
     }
 
     /** The function does not pay for a run that is dropped. Tasks that a dropped failure had cut off are run too. */

@@ -5,7 +5,9 @@ import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Starts the tasks of forks on this node, and carries their reports back from wherever they have gone. */
 public interface TaskRunner {
@@ -34,6 +36,9 @@ public interface TaskRunner {
         void forget(TaskOrder order);
 
         Optional<TaskReport> await(Duration patience);
+
+        /** Does blocking work for several tasks at once, and returns the results in their order. */
+        <T, R> List<R> inParallel(List<T> items, Function<T, R> work);
 
         /** Whether the parent may keep the results that have come. It may wait while others make room. */
         boolean awaitRoom();

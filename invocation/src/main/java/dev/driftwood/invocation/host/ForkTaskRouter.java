@@ -27,6 +27,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** The forks whose parents wait on this node, and the way that tasks here report to theirs. Thread-safe. */
@@ -167,6 +169,13 @@ public final class ForkTaskRouter implements TaskRunner {
             return Optional.of(new GuestMemoryLease.Excess(
                             BUDGET_OVER_RESIDENT_COPY * bytesOfACopy, memory.capacityBytes()))
                     .filter(_ -> !heap.canShare());
+        }
+
+        @Override
+        public <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+            return items.stream()
+                    .gather(Gatherers.mapConcurrent(MAX_AT_ONCE, work))
+                    .toList();
         }
 
         @Override

@@ -21,7 +21,9 @@ import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -131,7 +133,26 @@ class ForkJoinTest {
                 .run();
 
         assertThat(copies.started).isEqualTo(101);
-        assertThat(checks).as("tasks that began beside an earlier one").hasValue(100 - 100 / WIDTH);
+        int checkedWithTheOutdated = WIDTH - 2;
+        assertThat(checks)
+                .as("tasks that began beside an earlier one")
+                .hasValue(100 - 100 / WIDTH + checkedWithTheOutdated);
+    }
+
+    @Test
+    void tasksThatHaveEndedAreCheckedTogetherUnlessOneHasListed() throws Exception {
+        var copies = new InstantTasks();
+        copies.body = task -> {
+            var ending = TaskEnding.newBuilder();
+            if (task.task().orElseThrow().getIndex() == WIDTH + 2) {
+                ending.getReadsBuilder().addListedBuilder();
+            }
+            return ending.build();
+        };
+
+        new ForkJoin(newParent(), new Effect.Fork(2 * WIDTH), Limits.DEFAULT, copies, _ -> false).run();
+
+        assertThat(copies.checkedTogether).containsExactly(WIDTH - 1, 1, 1, 1);
     }
 
     private static int runsOfAHundredTasks(boolean areOutdated) throws Exception {
@@ -187,6 +208,7 @@ class ForkJoinTest {
     /** Each task has ended by the time that it has been started. */
     private static class InstantTasks implements TaskRunner.Copies {
         private final Queue<TaskReport> reports = new ArrayDeque<>();
+        final List<Integer> checkedTogether = new ArrayList<>();
         int started;
 
         Function<Attempt, TaskEnding> body = _ -> TaskEnding.getDefaultInstance();
@@ -207,6 +229,12 @@ class ForkJoinTest {
                     .setRun(started++)
                     .setEnding(body.apply(task))
                     .build());
+        }
+
+        @Override
+        public <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+            checkedTogether.add(items.size());
+            return items.stream().map(work).toList();
         }
 
         @Override

@@ -9,9 +9,11 @@ import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Carries the reports of tasks, and in a storm loses some of them. */
 record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implements TaskRunner {
@@ -61,6 +63,11 @@ record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implement
         @Override
         public void start(Attempt task) {
             run.accept(task, new Step.Yielded(function.effect(), function));
+        }
+
+        @Override
+        public <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+            return world.time.inParallel(items, work);
         }
 
         @Override
