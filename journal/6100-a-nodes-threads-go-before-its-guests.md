@@ -37,4 +37,4 @@ More niceness gains another 5 ms here, where the nodes' own work is a third of t
 ## Cost
 
 None that could be measured. Small calls at 560 a second, which filled the cores, took 5.7 to 7.9 ms of the nodes' CPU before and 7.3 to 7.9 after, and commits 67 and 68 ms.
-I first guessed that the kernel's queues were most of a commit. They are about a third, and [the gaps](6101-rounds-are-shared-only-near-capacity.md) are more.
+I first guessed that the kernel's queues were most of a commit. They are about a third, and [the gaps](6101-rounds-are-shared-only-near-capacity.md) another.

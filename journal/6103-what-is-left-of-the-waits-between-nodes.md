@@ -8,7 +8,7 @@
 
 Timers were put around each step, in a build that was not kept. Six nodes shared six cores on loopback, with 12% of them idle, before [6100](6100-a-nodes-threads-go-before-its-guests.md) and [6101](6101-rounds-are-shared-only-near-capacity.md).
 
-| ms | As it was | Without gaps | And with guests at nice 19 |
+| ms | As it was | Without gaps | And with guests at nice 19 and a slice of 100 ms |
 |---|---|---|---|
 | The commit | 36.2 | 24.4 | 12.2 |
 | Of it, uploads of large outputs and the rest of preparing, averaged over all calls | 3.4 | 4.5 | 2.3 |
@@ -37,7 +37,7 @@ The profile is as flat as in [3680](3680-what-an-entry-costs-is-cold-code.md). O
 | | ms a call |
 |---|---|
 | Trimming the C library's heap every second | 0.06 on one node at 72 calls a second, and 0.3 on the 240 machines |
-| One arena for Netty, the bound on logs' caches, and receipts | None of them shows in the profile. A routed call leaves no receipt |
+| One arena for Netty, the bound on logs' caches, and receipts | None is among the frames that the profile gives over 0.1 ms. A routed call leaves no receipt |
 | The round trip before a forwarded call | It happens for 0.0004 of the calls at goodput |
 
 On a guest's thread the host takes about 2.5 ms of 64: 0.7 to copy and check the source, 0.55 to reset the memory, 0.7 for interrupts and 0.14 for page faults.
