@@ -18,4 +18,8 @@ That mean, less the time in queues, also replaces the least recent wait as a cal
 
 **Test.** A sixth property in `RefusalPropertiesTest` makes every thread wait 5 to 50 ms. It failed for 19 seeds of 24 before, and fails for none of 100.
 
+With two busy loops on each core, real nodes served 152, 124, 121 and 113 of the 240 before, and 240, 240, 238 and 240 after, in one run each.
+
+**Cost.** Those cores were full, and the calls took 2.3 s, as against 1.7 before the burst. The half that used to be admitted took 1 s.
+
 **What is left.** If threads lag and nearly all calls also wait for something that was not foreseen, such as slow syncs on every node, the two limits agree on a queue that is none.

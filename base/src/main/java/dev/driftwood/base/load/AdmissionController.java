@@ -1,6 +1,5 @@
 package dev.driftwood.base.load;
 
-import static dev.driftwood.base.load.Congestion.HORIZON_OF_A_BURST;
 import static dev.driftwood.base.load.Congestion.HORIZON_OF_A_FLOOD;
 import static dev.driftwood.base.load.Congestion.secondsOf;
 import static dev.driftwood.base.load.FlowAccount.WORK_OF_A_SMALL_CALL;
@@ -17,10 +16,8 @@ import java.util.function.Supplier;
  *
  * <p><b>The rule.</b> A request is refused if the node's unfinished work is more than ends within a <em>horizon</em>, at the
  * {@link NodePace} of late. By Little's law, what is admitted then takes about that long, whichever resource is short. Requests are
- * weighed by CPU time, but only against each other: a weight that is wrong is as wrong in the pace, and cancels out.
- *
- * <p><b>What counts against a request.</b> Not the work of flows that send far more than its own, so those are refused first. If the
- * node could serve all smaller flows in full, they are <em>bystanders</em>, and keep a burst's horizon.
+ * weighed by CPU time, but only against each other: a weight that is wrong is as wrong in the pace, and cancels out. {@link WorkBound}
+ * says whose work counts against whom.
  *
  * <p><b>Only a queue is overload.</b> A request keeps its place for a moment, and for as much longer as {@link Congestion} shows that
  * calls queue. After that it is waiting for a shard or a service, and stands in no other flow's way. A node is trusted to use what it gets of its cores
@@ -32,26 +29,6 @@ public final class AdmissionController {
 
     /** The same for a commit. */
     public static final Duration COMMIT_COST = Duration.ofMillis(2);
-
-    /** For work that comes all at once, and must leave callers about half of the cores. */
-    private static final double HORIZON_BESIDE_CALLERS = 0.15;
-
-    /** In seconds. A longer wait for a core shrinks the bound of the flows that send most, long before the pace has followed. */
-    private static final double WAIT_IN_A_FLOOD = 0.13;
-
-    /** A long call takes one core, however long it is. With this share of the horizon each, there are enough to keep the cores busy. */
-    private static final double MOST_OF_THE_HORIZON = 0.7;
-
-    /** Requests come at random, so they may exceed the bound by so many standard deviations, and by a quarter of that in a flood. */
-    private static final double DEVIATIONS = 2;
-
-    private static final int FAR_MORE = 2;
-
-    /** With the flows that a hot object passes. */
-    private static final double MOST_OVER_THE_BOUND = 1.4;
-
-    /** As a share. While a surge is shut out, the pace is only the bystanders' own, and does not show whether they fit. */
-    private static final double LEAST_CORES_FOR_BYSTANDERS = 0.7;
 
     /** In cores, at least, and as a share of them. With each call counted as a waiting one, that is 25 calls a second. */
     private static final double LIGHT_LOAD = 0.5;
@@ -81,12 +58,11 @@ public final class AdmissionController {
     private final NodePace pace;
     private final UnfinishedWork unfinished = new UnfinishedWork();
     private final Congestion congestion;
+    private final WorkBound bound;
     private final DecayingCount onTheirWay;
     private final DecayingCount offered;
     private final DecayingCount justAdmitted;
     private long reviewedAt;
-    private double greatestDemand;
-    private double coresOfSmallerFlows;
     private Duration lag = Duration.ZERO;
 
     /** @param schedulingDelay how long messages wait for a thread, here or at the peers that this node calls */
@@ -100,6 +76,7 @@ public final class AdmissionController {
         justAdmitted = new DecayingCount(SECOND_LOOK_AFTER, reviewedAt);
         pace = new NodePace(cores, reviewedAt);
         congestion = new Congestion(reviewedAt);
+        bound = new WorkBound(cores, unfinished, pace, congestion);
     }
 
     /**
@@ -289,73 +266,7 @@ public final class AdmissionController {
         if (kind != Kind.BACKGROUND && kind != Kind.RETRY && hasFewRequests() && isLoadLight(now)) {
             return true;
         }
-        double usable = pace.usableCores();
-        double demand = own.demand;
-        boolean sendsMost = own.flow.isOfCallers() && FAR_MORE * demand >= greatestDemand;
-        boolean isBystander = own.flow.isOfCallers() && !sendsMost && doSmallerFlowsFit(work, now);
-        double ofNode = congestion.floodOf(work, now);
-        // A surge on one object is known for a flood before any of it has been refused.
-        double surge = kind == Kind.HOT_OBJECT && congestion.isOverloaded(pace.at(now), now)
-                ? (own.coresAsked(now) - DEVIATIONS * Math.sqrt(usable * work)) / usable
-                : 0;
-        double flood = Math.clamp(Math.max(surge, isBystander ? 0 : Math.max(leastFlood, ofNode)), 0, 1);
-        double horizon = switch (kind) {
-            case RETRY -> HORIZON_BESIDE_CALLERS;
-            case BACKGROUND -> hasCallers() ? HORIZON_BESIDE_CALLERS : HORIZON_OF_A_FLOOD;
-            default -> congestion.horizonAt(flood, now);
-        };
-        double bound = horizon * pace.at(now);
-        double most = MOST_OF_THE_HORIZON * horizon;
-        double ownWork = own.workInPlaces(most) + own.workInAQueueOfItsOwn(WORK_OF_A_SMALL_CALL, now);
-        if (kind == Kind.ACCEPTED || kind == Kind.RETRY) {
-            return ownWork < Math.max(bound, horizon * cores);
-        }
-        if (kind == Kind.HOT_OBJECT && own.exceedsItsShareOf(horizon * cores, now)) {
-            // Its holders are full, which no pace of this node shows.
-            return false;
-        }
-        double counted = ownWork + unseenWork;
-        double all = counted;
-        for (FlowAccount other : unfinished.flows()) {
-            if (other != own && other.flow.kind() != Kind.BACKGROUND) {
-                double ofOther = other.workInPlaces(most);
-                all += ofOther;
-                counted += other.demand <= FAR_MORE * demand ? ofOther : 0;
-            }
-        }
-        if (kind == Kind.BACKGROUND) {
-            return all < bound || ownWork == 0;
-        }
-        double weight = Math.min(work, most);
-        double mostOfAll = isBystander
-                ? horizon * Math.max(cores, pace.at(now))
-                : Math.min(HORIZON_OF_A_BURST * pace.at(now), MOST_OVER_THE_BOUND * bound);
-        if (kind == Kind.HOT_OBJECT && all > mostOfAll + DEVIATIONS * weight) {
-            // A flood makes dozens of objects hot, and each that sends less would fill the bound once more.
-            return false;
-        }
-        if (sendsMost) {
-            double harmlessWait = work + HORIZON_OF_A_BURST - flood * (HORIZON_OF_A_BURST - WAIT_IN_A_FLOOD);
-            bound *= Math.min(1, harmlessWait / congestion.waitForCore());
-        }
-        // A small share is left for the flow that sends most, unless that is a hot object, of which there may be
-        // hundreds.
-        return counted < withRoomForChance(bound, weight, flood)
-                || (kind != Kind.HOT_OBJECT
-                        && ownWork + weight < bound / (2 * unfinished.flows().size()));
-    }
-
-    private boolean doSmallerFlowsFit(double work, long now) {
-        double room = Math.max(pace.at(now), LEAST_CORES_FOR_BYSTANDERS * pace.usableCores());
-        return coresOfSmallerFlows < withRoomForChance(room, work, 0);
-    }
-
-    private static double withRoomForChance(double bound, double weight, double flood) {
-        return bound + DEVIATIONS * (1 - 0.75 * flood) * Math.sqrt(bound * weight);
-    }
-
-    private boolean hasCallers() {
-        return unfinished.flows().stream().anyMatch(account -> account.flow.isOfCallers());
+        return bound.hasRoom(own, work, unseenWork, leastFlood, now);
     }
 
     /** Finds the requests that have become overdue, and judges the pace by them. Returns the time. */
@@ -365,11 +276,10 @@ public final class AdmissionController {
             return now;
         }
         lag = schedulingDelay.get();
-        congestion.review(lag, FAR_MORE * Math.max(pace.usableCores(), pace.at(now)), REVIEW_INTERVAL, now);
+        congestion.review(lag, WorkBound.FAR_MORE * Math.max(pace.usableCores(), pace.at(now)), REVIEW_INTERVAL, now);
         double flood = congestion.flood(now);
         unfinished.age(congestion.horizonAt(flood, now), congestion, now);
-        greatestDemand = unfinished.greatestDemandOfCallers();
-        coresOfSmallerFlows = unfinished.coresAskedBelow(greatestDemand / FAR_MORE, now);
+        bound.review(now);
         reviewTrust(congestion.provenFlood(now), (double) (now - reviewedAt) / 1e9, now);
         reviewedAt = now;
         return now;

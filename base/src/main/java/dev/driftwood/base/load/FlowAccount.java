@@ -61,6 +61,8 @@ final class FlowAccount {
     /** About the cores that it asks for, as flows are compared. */
     double demand;
 
+    private double workOfACall;
+
     FlowAccount(AdmissionFlow flow, long now) {
         this.flow = flow;
         slow = new RecentShare(RecentShare.MEMORY, WORK_THAT_PROVES_LITTLE, now);
@@ -71,6 +73,7 @@ final class FlowAccount {
 
     void noteSent(double work, long now) {
         sent.add(work, now);
+        workOfACall = work;
         reviewDemand(now);
     }
 
@@ -82,11 +85,27 @@ final class FlowAccount {
     /** A long call is asking for as long as it runs. */
     void reviewDemand(long now) {
         double cores = Math.max(sent.at(now), inTime.work + overdue.work) / Congestion.secondsOf(DEMAND_MEMORY);
-        demand = flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? cores : cores / OBJECTS_OF_A_FUNCTION;
+        demand = cores / objects();
     }
 
     double workInPlaces(double mostOfEach) {
         return inTime.workWithEachAtMost(mostOfEach) + overdue.workWithEachAtMost(mostOfEach);
+    }
+
+    /** The work that is due to this flow if a rival, which has so much, were given one call more. */
+    double shareBeside(FlowAccount rival, double ofRival, double mostOfEach) {
+        double callOfRival = Math.min(rival.workOfACall, mostOfEach);
+        double byCost = rival.dearness(mostOfEach) / dearness(mostOfEach);
+        return objects() / rival.objects() * (ofRival * byCost + callOfRival);
+    }
+
+    private double objects() {
+        return flow.kind() == AdmissionFlow.Kind.HOT_OBJECT ? 1 : OBJECTS_OF_A_FUNCTION;
+    }
+
+    /** Beyond two small calls' work, flows get equally many calls, and not equal work, so that more clients are served. */
+    private double dearness(double mostOfEach) {
+        return Math.max(2 * WORK_OF_A_SMALL_CALL, Math.min(workOfACall, mostOfEach));
     }
 
     /** If nearly all its calls are slow, they may queue for something other than cores. That counts against this flow alone. */

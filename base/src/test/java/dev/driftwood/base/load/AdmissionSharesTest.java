@@ -38,10 +38,22 @@ class AdmissionSharesTest {
         assertThat(perSecond(Call::isOnTime, SECONDS)).isGreaterThan(0.95 * cluster.capacityFor(THUMBNAIL));
     }
 
+    /** The shares of calls and the CPU times are those of the mix of phones. */
     @Test
-    @ExpectedToFail(
-            issue = "Functions that all want more than there is get unequal shares",
-            with = "the previews' CPU time")
+    void aTenfoldFloodOfAllFunctionsServesOverThreeQuartersOfTheCallsThatTheirUsualMixWould() {
+        cluster = new QueueingModel(12, 8, 3);
+        double capacity = cluster.capacityFor(Duration.ofMillis(96));
+        cluster.run(
+                SECONDS,
+                function("thumbnail", Duration.ofMillis(76), 8 * capacity),
+                function("contact_sheet", Duration.ofMillis(330), 0.5 * capacity),
+                function("preview", Duration.ofMillis(115), capacity),
+                function("transcode", Duration.ofMillis(150), 0.5 * capacity));
+
+        assertThat(perSecond(Call::isOnTime, SECONDS)).isGreaterThan(0.75 * capacity);
+    }
+
+    @Test
     void flowsThatAllWantMoreGetEqualCpuWhateverTheirCallsCostOrHowOftenTheyAsk() {
         Source thumbnails = function("thumbnail", THUMBNAIL.dividedBy(4), 12_000);
         Source previews = function("preview", THUMBNAIL, 600);
