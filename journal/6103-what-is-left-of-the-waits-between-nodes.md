@@ -41,3 +41,16 @@ The profile is as flat as in [3680](3680-what-an-entry-costs-is-cold-code.md). O
 | The round trip before a forwarded call | It happens for 0.0004 of the calls at goodput |
 
 On a guest's thread the host takes about 2.5 ms of 64: 0.7 to copy and check the source, 0.55 to reset the memory, 0.7 for interrupts and 0.14 for page faults.
+
+## Afterwards, on 24 machines
+
+This is one run, with the day's other changes and on other machines than [the last](4023-where-scale-stands.md), so it shows no single change's gain.
+
+| A typical call at goodput, ms | Before | After |
+|---|---|---|
+| Look-up | 18 | 15 |
+| Placement and shipping | 23 | 13 |
+| Commit | 110 | 97 |
+| **Together** | **151** | **124** |
+| The same at 40% of the limit | 78 | 72 |
+| Pushes of chunks, for each call | 1.1 | 0.6 |
