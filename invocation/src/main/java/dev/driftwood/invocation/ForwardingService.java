@@ -64,7 +64,9 @@ record ForwardingService(
     @Override
     public boolean areQuicker() {
         // A node with a slow disk computes as well as any, and one that is returning needs calls to warm up.
-        return transport.wasSlow() && !transport.hasSlowDisk(transport.self()) && !transport.isReturning();
+        return transport.isSlow(transport.self())
+                && !transport.hasSlowDisk(transport.self())
+                && !transport.isReturning();
     }
 
     @Override

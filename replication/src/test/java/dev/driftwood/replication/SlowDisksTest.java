@@ -84,8 +84,8 @@ class SlowDisksTest {
             Node slow = cluster.node(0);
 
             cluster.runUntil(() -> {
-                slow.transport().noteConfirmation(Duration.ofMinutes(1));
-                return slow.transport().wasSlow()
+                slow.transport().ownConfirmations().addRound(Duration.ofMinutes(1));
+                return slow.transport().isSlow(slow.transport().self())
                         && (cluster.node(1).leads() || cluster.node(2).leads());
             });
 

@@ -44,14 +44,9 @@ final class PeerTable {
     /** A link that flaps is trusted again at its first word, so a node that has been cut off asks to be avoided for this long. */
     static final Duration HOLD_DOWN = Duration.ofSeconds(15);
 
-    /** A call waits for about six confirmations, so quicker ones make none late. */
-    private static final long SLOW_FROM_MICROS = Duration.ofMillis(50).toNanos() / 1000;
-
     /** Enough to follow a lost rack of 40 at the full rate. */
     static final int INQUIRIES_IN_A_TICK = 10;
 
-    private static final int SLOW_OVER_PEERS = 4;
-    private static final int FEWEST_PEERS_COMPARED = 2;
     private static final long FIRST_HEARTBEAT = ticks(Duration.ofMillis(200));
     private static final long HEARTBEAT_INTERVAL = ticks(LATE);
     private static final long CUT_OFF = ticks(Duration.ofMillis(700));
@@ -72,11 +67,12 @@ final class PeerTable {
     /** The rows whose peers owe an answer, are in trouble or are watched. A tick looks at no other. */
     private final Set<Row> attended = ConcurrentHashMap.newKeySet();
 
-    private final ConfirmationTimes confirmations = new ConfirmationTimes();
+    private final SlowMachineDetector slowness = new SlowMachineDetector();
+
+    private long tickedAtNanos;
 
     private volatile long now;
     private volatile LagOfPeers lagOfPeers = new LagOfPeers(NEVER, 0);
-    private volatile long slowAt = NEVER;
     private volatile long anyHeardAt;
     private volatile long cutOffAt = NEVER;
 
@@ -84,6 +80,7 @@ final class PeerTable {
     PeerTable(MonotonicClock clock, Consumer<NodeId> sendHeartbeat) {
         this.clock = clock;
         this.sendHeartbeat = sendHeartbeat;
+        tickedAtNanos = clock.nanos();
     }
 
     /** Tells the listener of each peer that has just turned late on an open connection. It must not block. */
@@ -139,42 +136,8 @@ final class PeerTable {
         return rows.values().stream().filter(Row::isCurrent).map(Row::head);
     }
 
-    ConfirmationTimes confirmations() {
-        return confirmations;
-    }
-
-    /**
-     * Whether this node has for several seconds taken far longer to confirm a write than most of its peers. A flood, or a host that
-     * starves all nodes, slows them alike.
-     */
-    boolean isSlow() {
-        return now - slowAt <= ticks(ConfirmationTimes.PERIOD);
-    }
-
-    /** A node that has been relieved of its leads may look quick for that very reason. */
-    boolean wasSlow() {
-        return now - slowAt < ticks(HOLD_DOWN);
-    }
-
-    private void compareWithPeers() {
-        long ownMicros = confirmations.endPeriod();
-        if (ownMicros < SLOW_FROM_MICROS) {
-            return;
-        }
-        long[] ofPeers = currentReports()
-                .mapToLong(Head::getConfirmationMicros)
-                .filter(micros -> micros > 0)
-                .sorted()
-                .toArray();
-        if (ofPeers.length >= FEWEST_PEERS_COMPARED && ownMicros > SLOW_OVER_PEERS * ofPeers[ofPeers.length / 2]) {
-            if (!wasSlow()) {
-                log.warn(
-                        "This node takes {} ms to confirm a write, and its peers {} ms, so it leaves its leads and its work to them",
-                        ownMicros / 1000,
-                        ofPeers[ofPeers.length / 2] / 1000);
-            }
-            slowAt = now;
-        }
+    SlowMachineDetector slowness() {
+        return slowness;
     }
 
     Optional<PeerCpuBacklog> backlogOf(NodeId peer) {
@@ -224,9 +187,7 @@ final class PeerTable {
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void tick() {
         now++;
-        if (now % ticks(ConfirmationTimes.PERIOD) == 0) {
-            compareWithPeers();
-        }
+        timeThisNode();
         if (now % ROW_LIFE == 0) {
             rows.values().removeIf(Row::isForgotten);
         }
@@ -257,6 +218,15 @@ final class PeerTable {
                 log.warn("This node has lost touch with its peers, so it leads nothing until its link has been steady");
             }
             cutOffAt = now;
+        }
+    }
+
+    private void timeThisNode() {
+        long nanos = clock.nanos();
+        slowness.confirmations().addWakeUp(Duration.ofNanos(Math.max(0, nanos - tickedAtNanos - TICK.toNanos())));
+        tickedAtNanos = nanos;
+        if (now % ticks(ConfirmationTimes.PERIOD) == 0) {
+            slowness.endPeriod(currentReports().mapToLong(Head::getConfirmationMicros));
         }
     }
 

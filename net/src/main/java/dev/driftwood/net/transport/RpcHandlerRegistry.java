@@ -173,7 +173,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
 
     /** A node with a slow disk computes as well as any. */
     boolean isSlowMachine() {
-        return table.isSlow() && !ownDisk.hasBeenSlow();
+        return table.slowness().isVerySlow() && !ownDisk.hasBeenSlow();
     }
 
     void returningWhile(BooleanSupplier condition) {
@@ -197,7 +197,8 @@ final class RpcHandlerRegistry implements AutoCloseable {
                 .setCondition(condition())
                 .setSlowSyncMillis(
                         ownDisk.isSlow() ? Math.clamp(ownDisk.syncTime().toMillis(), 1, Integer.MAX_VALUE) : 0)
-                .setConfirmationMicros(table.confirmations().typicalMicros())
+                .setConfirmationMicros(table.slowness().confirmations().typicalMicros())
+                .setIsSlow(table.slowness().isSlow())
                 .setLagNanos(lag.ownNanos());
         backlog.get().ifPresent(length -> head.setBacklogMicros(length.toNanos() / 1000));
         replicas.ifPresent(head::setReplicas);

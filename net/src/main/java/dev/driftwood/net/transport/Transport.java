@@ -268,14 +268,23 @@ public final class Transport implements AutoCloseable {
         return table.wasCutOff();
     }
 
-    /** See {@link ConfirmationTimes}. */
-    public void noteConfirmation(Duration time) {
-        table.confirmations().add(time);
+    public ConfirmationTimes ownConfirmations() {
+        return table.slowness().confirmations();
     }
 
-    /** Whether this node has lately taken far longer to confirm a write than its peers, and so should lead nothing. */
-    public boolean wasSlow() {
-        return table.wasSlow();
+    /** The node's typical {@linkplain ConfirmationTimes time to confirm a write}, by its own last word. Zero if it is not known. */
+    public Duration confirmationTime(NodeId node) {
+        long micros = node.equals(self())
+                ? ownConfirmations().typicalMicros()
+                : table.of(node).report().getConfirmationMicros();
+        return Duration.ofNanos(1000 * micros);
+    }
+
+    /** Whether the node is {@linkplain SlowMachineDetector slow}, by its own last word, so that nobody should wait for it. */
+    public boolean isSlow(NodeId node) {
+        return node.equals(self())
+                ? table.slowness().isSlow()
+                : table.of(node).report().getIsSlow();
     }
 
     /** Whether the node is {@linkplain SchedulingDelayMonitor#isSwamped swamped}, by its own last word. So is one that is returning, and a peer whose link flaps. */

@@ -213,46 +213,83 @@ class PeerTableTest {
     @Test
     void aNodeThatConfirmsFarMoreSlowlyThanItsPeersIsSlowAndTakesNoLeadForAWhileAfterwards() {
         confirmFor(10, 20, 20, 20, 20);
-        confirmFor(5, 200, 20, 20, 200);
-        assertThat(table.wasSlow()).isFalse();
+        confirmFor(4, 200, 20, 20, 200);
+        assertThat(table.slowness().isSlow()).isFalse();
 
         confirmFor(1, 200, 20, 20, 200);
-        assertThat(table.isSlow()).isTrue();
+        assertThat(table.slowness().isVerySlow()).isTrue();
 
         confirmFor(5, 20, 20, 20, 20);
-        assertThat(table.isSlow()).isFalse();
-        assertThat(table.wasSlow()).isTrue();
+        assertThat(table.slowness().isVerySlow()).isFalse();
+        assertThat(table.slowness().isSlow()).isTrue();
 
         confirmFor(15, 20, 20, 20, 20);
-        assertThat(table.wasSlow()).isFalse();
+        assertThat(table.slowness().isSlow()).isFalse();
     }
 
     @Test
     void aNodeThatStallsIsNotExcusedByItsQuickConfirmationsInBetween() {
         for (int second = 0; second < 10; second++) {
-            IntStream.range(0, 100).forEach(_ -> table.confirmations().add(Duration.ofMillis(3)));
+            IntStream.range(0, 100)
+                    .forEach(_ -> table.slowness().confirmations().addRound(Duration.ofMillis(3)));
             confirmFor(1, 300, 20, 20, 20);
         }
 
-        assertThat(table.isSlow()).isTrue();
+        assertThat(table.slowness().isVerySlow()).isTrue();
+    }
+
+    @Test
+    void norByRoundsThatBeginOnlyWhileItsProcessRuns() {
+        for (int second = 0; second < 6; second++) {
+            clock.sleep(Duration.ofMillis(600));
+            confirmFor(1, 3, 3, 3, 3);
+        }
+
+        assertThat(table.slowness().isSlow()).isTrue();
+    }
+
+    @Test
+    void norByItsWitnessesIfItsOwnSyncsAreSlow() {
+        for (int second = 0; second < 6; second++) {
+            table.slowness().confirmations().addSync(Duration.ofMillis(100));
+            confirmFor(1, 3, 3, 3, 3);
+        }
+
+        assertThat(table.slowness().isSlow()).isTrue();
+    }
+
+    @Test
+    void oneThatTakesThreeTimesAsLongLeadsNothingUntilItIsNearItsPeersButKeepsItsFunctions() {
+        confirmFor(6, 90, 30, 30, 30);
+        assertThat(table.slowness().isSlow()).isTrue();
+        assertThat(table.slowness().isVerySlow()).isFalse();
+
+        confirmFor(60, 55, 30, 30, 30);
+        assertThat(table.slowness().isSlow()).isTrue();
+
+        confirmFor(20, 40, 30, 30, 30);
+        assertThat(table.slowness().isSlow()).isFalse();
+
+        confirmFor(60, 55, 30, 30, 30);
+        assertThat(table.slowness().isSlow()).isFalse();
     }
 
     @Test
     void noNodeIsSlowInAFloodOrAmongStarvedNodesOrWhileItMakesNoCallLate() {
-        confirmFor(20, 40, 1, 1, 1);
-        assertThat(table.wasSlow()).isFalse();
+        confirmFor(20, 20, 1, 1, 1);
+        assertThat(table.slowness().isSlow()).isFalse();
 
-        // Its peers' medians take five seconds to show what slows them all.
-        confirmFor(5, 900, 1, 1, 1);
-        confirmFor(10, 900, 250, 900, 10);
-        assertThat(table.wasSlow()).isFalse();
+        // Its peers' medians take three seconds to show what slows them all, and their reports one more to come.
+        confirmFor(4, 900, 1, 1, 1);
+        confirmFor(10, 900, 500, 900, 10);
+        assertThat(table.slowness().isSlow()).isFalse();
     }
 
     @Test
     void norBesideOnePeerOrThoseThatConfirmNothing() {
         confirmFor(20, 900, 10, 0, 0);
 
-        assertThat(table.wasSlow()).isFalse();
+        assertThat(table.slowness().isSlow()).isFalse();
     }
 
     @Test
@@ -284,7 +321,7 @@ class PeerTableTest {
     private void confirmFor(int seconds, int ownMillis, int... peersMillis) {
         List<NodeId> peers = List.of(ONE, OTHER, THIRD);
         for (int second = 0; second < seconds; second++) {
-            table.confirmations().add(Duration.ofMillis(ownMillis));
+            table.slowness().confirmations().addRound(Duration.ofMillis(ownMillis));
             for (int peer = 0; peer < peers.size(); peer++) {
                 table.reported(
                         peers.get(peer),

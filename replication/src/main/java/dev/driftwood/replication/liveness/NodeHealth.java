@@ -8,8 +8,9 @@ package dev.driftwood.replication.liveness;
  * @param isSwamped it has missed a heartbeat, is far behind its peers, or its link flaps. A starved node is swamped too
  * @param isStarved it gets so little CPU that it does only consensus
  * @param hasSlowDisk its syncs are slow, so its replicas are behind
+ * @param isSlow it takes much longer than its peers to confirm a write, for whatever cause
  */
-public record NodeHealth(boolean isSuspect, boolean isSwamped, boolean isStarved, boolean hasSlowDisk) {
+public record NodeHealth(boolean isSuspect, boolean isSwamped, boolean isStarved, boolean hasSlowDisk, boolean isSlow) {
     /** Whether a majority should count on it. */
     public boolean mayVote() {
         return !isSuspect && !isStarved;
@@ -27,6 +28,6 @@ public record NodeHealth(boolean isSuspect, boolean isSwamped, boolean isStarved
 
     /** A look-up also waits for the replica to catch up. */
     public boolean mayAnswerLookUps() {
-        return mayTakeWork() && maySync();
+        return mayTakeWork() && maySync() && !isSlow;
     }
 }

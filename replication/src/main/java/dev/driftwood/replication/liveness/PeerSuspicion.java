@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 public final class PeerSuspicion {
     private static final int SHARDS_SAMPLED = 32;
 
+    /** Nodes that are alike differ by less in their times to confirm a write. */
+    private static final Duration NOISE = Duration.ofMillis(2);
+
     private final Transport transport;
     private final MapCache maps;
     private final CommandTimes commandTimes = new CommandTimes(System::nanoTime);
@@ -37,7 +40,11 @@ public final class PeerSuspicion {
     /** Ask this what a node should be given. The single signals below are for what only one of them causes. */
     public NodeHealth healthOf(NodeId node) {
         return new NodeHealth(
-                isSuspect(node), isSwamped(node) || transport.isLate(node), isStarved(node), hasSlowDisk(node));
+                isSuspect(node),
+                isSwamped(node) || transport.isLate(node),
+                isStarved(node),
+                hasSlowDisk(node),
+                transport.isSlow(node));
     }
 
     /** A hint, which can be wrong both ways. When nobody else will do, call a suspect anyway. */
@@ -96,6 +103,22 @@ public final class PeerSuspicion {
     /** Whether the node is alive, but so far behind that work should go elsewhere if it can. */
     public boolean isSwamped(NodeId node) {
         return transport.isSwamped(node);
+    }
+
+    /**
+     * Whether what can wait for either of two nodes had better wait for the other. That one must be well, and clearly quicker, so that
+     * two which are alike do not keep changing places.
+     */
+    public boolean isOutpaced(NodeId node, NodeId other) {
+        Duration others = transport.confirmationTime(other);
+        return healthOf(other).mayAnswerLookUps()
+                && others.isPositive()
+                && (!healthOf(node).mayAnswerLookUps()
+                        || transport
+                                        .confirmationTime(node)
+                                        .minus(others)
+                                        .compareTo(others.dividedBy(2).plus(NOISE))
+                                > 0);
     }
 
     /** Whether the node gets so little CPU that it should be asked only for what nobody else can do. */

@@ -47,8 +47,11 @@ final class FollowerTracker {
     /** Guarded by the monitor of {@link #askedForHeadroom}. */
     private Deadline nextAskingForHeadroom = Deadline.after(Duration.ZERO);
 
-    /** The voter that the group does without while it saves CPU. The first to ask is it. */
+    /** The voter that the group does without while it saves CPU. It is the {@link #outpaced} one, or else the first to ask. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
+
+    /** The voter that was clearly slower than another at the last beat. */
+    private volatile Optional<NodeId> outpaced = Optional.empty();
 
     private volatile Duration roundGap = Duration.ZERO;
 
@@ -230,6 +233,8 @@ final class FollowerTracker {
     }
 
     void beatEarly(BatchedHeartbeats batchedHeartbeats, boolean isQuiet) {
+        outpaced = findOutpaced();
+        outpaced.ifPresent(spare::set);
         followers.forEach((node, follower) -> {
             if (follower.isAppendOverdue()) {
                 Rest appending = follower.appending(
@@ -247,6 +252,24 @@ final class FollowerTracker {
                                 follower.appender()::triggerHeartbeat);
             }
         });
+    }
+
+    private Optional<NodeId> findOutpaced() {
+        List<NodeId> voters = state.context().roster().voters().stream()
+                .filter(followers::containsKey)
+                .toList();
+        return voters.stream()
+                .filter(node -> voters.stream().anyMatch(other -> standsInFor(other, node)))
+                .findAny();
+    }
+
+    /** A quick node may still have a replica that is closed, or far behind. */
+    private boolean standsInFor(NodeId other, NodeId node) {
+        return !other.equals(node)
+                && host.liveness().isOutpaced(node, other)
+                && !isFull(other)
+                && !failedLastCall.contains(other)
+                && find(other).filter(follower -> !follower.isBehind()).isPresent();
     }
 
     /** The last entry that every peer is known to hold, if there are peers. */
@@ -345,6 +368,9 @@ final class FollowerTracker {
 
         @Override
         public void passOn() {
+            if (outpaced.equals(Optional.of(node))) {
+                return;
+            }
             followers.entrySet().stream()
                     .filter(other ->
                             !other.getKey().equals(node) && other.getValue().isVoter())

@@ -52,7 +52,7 @@ public record ReplicaHost(
 
     /** Whether others should lead if they can, because this node {@link #isUnwell}, is far slower than they are, or has a disk that is slow to sync or to flush. */
     public boolean shunsLeading() {
-        return isUnwell() || transport.wasSlow() || transport.ownDisk().isSlow() || memory.areFlushesLagging();
+        return isUnwell() || transport.isSlow(self()) || transport.ownDisk().isSlow() || memory.areFlushesLagging();
     }
 
     /** Whether it {@link #cannotLead}, is starved, or has been cut off. Load is no reason: its leads would only swamp the next node. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -69,6 +70,7 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
         // The preferred leader must think so too, or two nodes with different maps would pass the lead to and fro.
         NodeId preferred = plan.preferredLeader();
         if (host.liveness().healthOf(preferred).mayVote()
+                && !host.transport().isSlow(preferred)
                 && isEligible(preferred, roster)
                 && says(preferred, request().setOffersLead(true), Status::getTakesLead)) {
             return Optional.of(preferred);
@@ -80,11 +82,7 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
         }
         boolean couldGoOn = !leaving && !replica.isDamaged() && !host.cannotLead();
         Optional<NodeId> fit = firstThatSays(
-                plan.wanted().stream()
-                        .filter(node -> host.liveness().healthOf(node).mayVote())
-                        .toList(),
-                roster,
-                status -> status.getFitToLead() && (status.getKeepsUp() || !couldGoOn));
+                quickestFirst(), roster, status -> status.getFitToLead() && (status.getKeepsUp() || !couldGoOn));
         if (fit.isPresent()) {
             return fit;
         } else if (host.resigned().get() && !leaving && !replica.isDamaged()) {
@@ -95,6 +93,15 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
         return replica.isDamaged()
                 ? firstThatSays(roster.voters(), roster, Status::getSound)
                 : firstThatSays(leaving ? plan.wanted() : List.of(), roster, Status::getSound);
+    }
+
+    private List<NodeId> quickestFirst() {
+        return plan.wanted().stream()
+                .filter(node -> host.liveness().healthOf(node).mayVote())
+                .map(node -> Map.entry(node, host.transport().confirmationTime(node)))
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private Optional<NodeId> firstThatSays(Collection<NodeId> nodes, CommittedMembers roster, Predicate<Status> yes) {

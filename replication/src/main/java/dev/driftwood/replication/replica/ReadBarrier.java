@@ -18,6 +18,7 @@ import dev.driftwood.replication.wire.ToldTerm;
 import dev.driftwood.replication.witness.LogPosition;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,8 @@ final class ReadBarrier {
 
     private static final int MOST_ENTRIES_BEHIND = 64;
 
-    private static final Duration PATIENCE_WITH_ONE_VOTER = Duration.ofMillis(550);
+    /** A leader waits for one voter this long, and twice its own time to confirm a write, which load that all share stretches. */
+    private static final Duration PATIENCE_WITH_ONE_VOTER = Duration.ofMillis(20);
 
     private final ReplicaHost host;
     private final GroupId group;
@@ -144,24 +146,44 @@ final class ReadBarrier {
         List<Set<NodeId>> electorates = raft.electorates();
         if (isMajority(electorates, term, termsSeen)) {
             return true;
+        } else if (deadline.hasPassed()) {
+            return false;
         }
-        return !deadline.hasPassed()
-                && (isMajority(electorates, term, askSeconder(electorates, deadline.atMost(PATIENCE_WITH_ONE_VOTER)))
-                        || isMajority(electorates, term, askAll(electorates, term, deadline)));
+        var asked = new HashMap<NodeId, CompletableFuture<Optional<Barrier>>>();
+        NodeId voter =
+                seconder.filter(node -> isWorthAskingAlone(node, electorates)).orElse(null);
+        if (voter != null) {
+            var answer = terms.ask(voter, question(voter));
+            Duration patience = PATIENCE_WITH_ONE_VOTER.plus(
+                    host.transport().confirmationTime(host.self()).multipliedBy(2));
+            long told = termAsVoter(awaitTerm(voter, answer, deadline.atMost(patience)));
+            if (isMajority(electorates, term, Map.of(voter, told))) {
+                return true;
+            }
+            // An answer that is only late still counts.
+            if (!answer.isDone()) {
+                asked.put(voter, answer);
+            }
+        }
+        return isMajority(electorates, term, askAll(electorates, term, asked, deadline));
     }
 
-    private Map<NodeId, Long> askSeconder(List<Set<NodeId>> electorates, Deadline deadline) {
-        NodeId voter = seconder.orElse(null);
-        if (voter == null
-                || host.transport().isLate(voter)
-                || (host.liveness().isStarved(voter)
-                        && electorates.stream().allMatch(host.liveness()::hasWellMajority))) {
-            return Map.of();
-        }
-        return Map.of(voter, termAsVoter(awaitTermOf(voter, deadline)));
+    private boolean isWorthAskingAlone(NodeId voter, List<Set<NodeId>> electorates) {
+        return !host.transport().isLate(voter)
+                && electorates.stream()
+                        .flatMap(Set::stream)
+                        .filter(other -> !other.equals(voter) && !other.equals(host.self()))
+                        .noneMatch(other -> host.liveness().isOutpaced(voter, other))
+                && !(host.liveness().isStarved(voter)
+                        && electorates.stream().allMatch(host.liveness()::hasWellMajority));
     }
 
-    private Map<NodeId, Long> askAll(List<Set<NodeId>> electorates, long term, Deadline deadline) {
+    /** @param asked the questions that were put after the read had arrived, and are still open */
+    private Map<NodeId, Long> askAll(
+            List<Set<NodeId>> electorates,
+            long term,
+            Map<NodeId, CompletableFuture<Optional<Barrier>>> asked,
+            Deadline deadline) {
         var others = new HashSet<NodeId>();
         electorates.forEach(others::addAll);
         others.remove(host.self());
@@ -174,7 +196,11 @@ final class ReadBarrier {
             others.retainAll(trusted);
         }
         Map<NodeId, Long> seen = ParallelPeerQuery.<NodeId, Long>of(
-                        others, voter -> termAsVoter(awaitTermOf(voter, deadline)))
+                        others,
+                        voter -> termAsVoter(
+                                asked.containsKey(voter)
+                                        ? awaitTerm(voter, asked.get(voter), deadline)
+                                        : awaitTermOf(voter, deadline)))
                 .await(answers -> isMajority(electorates, term, answers), deadline);
         seconder = seen.keySet().stream()
                 .filter(voter -> isMajority(electorates, term, Map.of(voter, seen.getOrDefault(voter, term))))
@@ -190,7 +216,10 @@ final class ReadBarrier {
     }
 
     private Optional<ToldTerm> awaitTermOf(NodeId peer, Deadline deadline) {
-        var answer = terms.ask(peer, question(peer));
+        return awaitTerm(peer, terms.ask(peer, question(peer)), deadline);
+    }
+
+    private Optional<ToldTerm> awaitTerm(NodeId peer, CompletableFuture<Optional<Barrier>> answer, Deadline deadline) {
         return TimeoutScheduler.awaitUntil(answer::isDone, () -> answer, deadline)
                 ? answer.resultNow().flatMap(barrier -> ownPartOf(peer, barrier))
                 : Optional.empty();

@@ -136,7 +136,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void noteConfirmation(Duration time) {
-        transport.noteConfirmation(time);
+        transport.ownConfirmations().addRound(time);
     }
 
     @Override
@@ -244,11 +244,13 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void sync(String file, byte[] value, Runnable onSynced) {
+        long began = nanoTime();
         if (file.equals(DiskGenerationFile.FILE)) {
             transport.ownDisk().time(() -> write(file, value));
         } else {
             write(file, value);
         }
+        transport.ownConfirmations().addSync(Duration.ofNanos(nanoTime() - began));
         onSynced.run();
     }
 

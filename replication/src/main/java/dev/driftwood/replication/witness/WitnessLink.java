@@ -24,6 +24,9 @@ final class WitnessLink {
     /** A route goes on without a call that has taken this long, since it may have been dropped. Its answer still counts. */
     private static final Duration GIVEN_UP_AFTER = WitnessProtocol.LEASE.dividedBy(2);
 
+    /** A slow machine answers quickly now and then, and one such answer must not make rounds wait for it. */
+    private static final int CALLS_AVERAGED = 4;
+
     final Route direct = new Route();
     final Route relayed = new Route();
 
@@ -41,7 +44,7 @@ final class WitnessLink {
         private long sentRound;
         private long sentAt;
         private long confirmedRound;
-        private long lastDelay;
+        private long usualDelay;
         private boolean isBusy;
         private boolean isFailing;
 
@@ -64,14 +67,14 @@ final class WitnessLink {
                 return;
             }
             confirmedRound = wasConfirmed ? sentRound : confirmedRound;
-            lastDelay = now - sentAt;
+            usualDelay += (now - sentAt - usualDelay) / (usualDelay == 0 ? 1 : CALLS_AVERAGED);
             isBusy = false;
             isFailing = !wasConfirmed;
         }
 
-        /** How long the last call took, or the present one has taken if that is longer. */
+        /** How long its last few calls took, or the present one has taken if that is longer. */
         long delay(long now) {
-            return isBusy ? Math.max(lastDelay, now - sentAt) : lastDelay;
+            return isBusy ? Math.max(usualDelay, now - sentAt) : usualDelay;
         }
 
         boolean isIdleAndSound() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>And a majority is enough to commit. So one follower is the {@link Spare}, and is sent an entry only once that is committed, which
  * saves it a round of its witnesses. If an entry does not commit without it, it is called on, and the
- * follower that was too slow becomes the spare. While the node is busy the spare gets its entries a few times a second,
+ * follower that was too slow becomes the spare, unless that one is known to be the quicker. While the node is busy the spare gets its entries a few times a second,
  * many at once.
  *
  * <p>A follower that is starved of CPU is sent one message every {@link #STARVED_INTERVAL}, for as long as the group has a
