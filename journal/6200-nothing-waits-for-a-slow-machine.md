@@ -42,7 +42,7 @@ The node of 15 ms gave up its leads after 5 and 6 s. The one of 6 ms kept them. 
 
 ## What it costs
 
-- Leads move for smaller differences, and each move is an election. A node takes none back until it has been within 1.5 times its peers' time for 15 s.
+- Leads move for smaller differences, and each move is an election. Load counts as shared only if it slows nodes within a factor of two, and within 4 s, of each other. A node takes none back until it has been within 1.5 times its peers' time for 15 s.
 - Quick nodes do more of the witnessing. One of ten made up to 126 syncs a second, where the most had been 73.
 - A slow follower is always behind, so it has more to catch up when the other fails.
 

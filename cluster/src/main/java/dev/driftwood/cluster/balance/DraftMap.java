@@ -100,6 +100,7 @@ final class DraftMap {
                 .filter(host -> host.mayReceive() && !others.contains(host))
                 .min(Comparator.<ReplicaCandidate, Boolean>comparing(host -> host.stalled)
                         .thenComparingInt(host -> rackMates(host, others))
+                        .thenComparing(host -> host.hasSlowDisk)
                         .thenComparingDouble(cost)
                         .thenComparingDouble(ReplicaCandidate::fullness)
                         .thenComparingInt(host -> host.incoming)

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Decides the next moves, most urgent first: bring groups back to strength, put their replicas on separate racks, even
+ * Decides the next moves, most urgent first: bring groups back to strength, take them off slow disks, put their replicas on separate racks, even
  * out data, and even out leaders. Called again as moves finish, it comes to rest once nothing can be improved.
  *
  * <p>It starts from where replicas are and moves only what must move. A group changes by one voter at a time, and a node
@@ -27,10 +27,12 @@ public final class RebalancePlanner {
     static final int MAX_MOVES_PER_NODE = 4;
 
     private final DraftMap draft;
+    private final SlowDisks slowDisks;
     private boolean repairsAreWaiting;
 
-    private RebalancePlanner(DraftMap draft) {
+    private RebalancePlanner(DraftMap draft, SlowDisks slowDisks) {
         this.draft = draft;
+        this.slowDisks = slowDisks;
     }
 
     /** The groups whose wanted voters or preferred leader should change now. */
@@ -41,9 +43,11 @@ public final class RebalancePlanner {
     public static List<GroupPlacement> plan(
             ClusterMap map, Set<NodeId> silent, PlacementExclusions placementExclusions) {
         var draft = new DraftMap(map, silent, placementExclusions);
-        var planner = new RebalancePlanner(draft);
+        var planner = new RebalancePlanner(draft, placementExclusions.slowDisks());
         draft.groups().forEach(planner::callOffHopelessMove);
+        draft.groups().forEach(planner::stayOnRecoveredDisk);
         draft.groups().forEach(planner::repair);
+        draft.groups().forEach(planner::leaveSlowDisk);
         // Waiting repairs will fill the emptiest nodes. Filling them now too would move data twice.
         if (!planner.repairsAreWaiting) {
             draft.groups().forEach(planner::spreadOverRacks);
@@ -62,8 +66,23 @@ public final class RebalancePlanner {
     /** A newcomer that cannot take the group's files would hold up its uploads, and its repair elsewhere. */
     private boolean isHopeless(GroupPlacement group, NodeId newcomer) {
         return draft.host(newcomer)
-                .map(host -> host.shortOfRoom || (host.stalled && !isLastResortFor(group)))
+                .map(host -> host.shortOfRoom
+                        || (host.stalled && !isLastResortFor(group))
+                        || (host.hasSlowDisk && gainsNoSafety(group)))
                 .orElse(true);
+    }
+
+    /** Whether the group's move neither repairs it nor gives it another rack. */
+    private boolean gainsNoSafety(GroupPlacement group) {
+        return draft.hostsAmong(group.voters()).size() >= group.wanted().size()
+                && racksOf(group.voters()) >= racksOf(group.wanted());
+    }
+
+    private long racksOf(List<NodeId> nodes) {
+        return draft.hostsAmong(nodes).stream()
+                .map(host -> host.rack)
+                .distinct()
+                .count();
     }
 
     /** Whether the group needs repair, and only stalled nodes could take it. */
@@ -111,6 +130,38 @@ public final class RebalancePlanner {
                 .findFirst();
     }
 
+    /** Only until the newcomer has been promoted, after which nothing is left to copy. */
+    private void stayOnRecoveredDisk(GroupPlacement group) {
+        if (!group.voters().containsAll(group.wanted())
+                && gainsNoSafety(group)
+                && draft.hostsAmong(group.voters()).stream()
+                        .anyMatch(host -> slowDisks.hasRecovered(host.id)
+                                && !group.wanted().contains(host.id))) {
+            draft.want(group, group.voters());
+        }
+    }
+
+    /** Speed is not bought at the price of a rack, or ahead of a repair. */
+    private void leaveSlowDisk(GroupPlacement group) {
+        if (repairsAreWaiting || group.isMoving() || slowDisks.lasting().isEmpty()) {
+            return;
+        }
+        List<ReplicaCandidate> slow = draft.hostsAmong(group.voters()).stream()
+                .filter(host -> slowDisks.lasting().contains(host.id))
+                .toList();
+        for (ReplicaCandidate leaver : slow) {
+            List<NodeId> staying = without(group.voters(), leaver.id);
+            List<ReplicaCandidate> others = draft.hostsAmong(staying);
+            Optional<ReplicaCandidate> receiver = draft.leastBusyCompanion(group.id(), staying)
+                    .filter(host -> host.receivesWell() && !host.hasSlowDisk && host.incoming < MAX_MOVES_PER_NODE)
+                    .filter(host -> DraftMap.rackMates(host, others) <= DraftMap.rackMates(leaver, others));
+            if (receiver.isPresent()) {
+                draft.want(group, with(staying, receiver.get().id));
+                return;
+            }
+        }
+    }
+
     private void spreadOverRacks(GroupPlacement group) {
         if (!mayMoveByChoice(group)) {
             return;
@@ -128,8 +179,9 @@ public final class RebalancePlanner {
     }
 
     private void evenOutReplicas() {
-        var hosts = new ArrayList<>(
-                draft.hosts().stream().filter(host -> !host.silent).toList());
+        var hosts = new ArrayList<>(draft.hosts().stream()
+                .filter(host -> !host.silent && !slowDisks.lately().contains(host.id))
+                .toList());
         do {
             hosts.sort(Comparator.comparingDouble(ReplicaCandidate::fullness));
         } while (moveOneReplica(hosts));
@@ -137,8 +189,9 @@ public final class RebalancePlanner {
 
     /** Moves a replica from as full a node to as empty a node as racks and the throttle allow. */
     private boolean moveOneReplica(List<ReplicaCandidate> emptiestFirst) {
-        for (ReplicaCandidate receiver :
-                emptiestFirst.stream().filter(ReplicaCandidate::receivesWell).toList()) {
+        for (ReplicaCandidate receiver : emptiestFirst.stream()
+                .filter(host -> host.receivesWell() && !host.hasSlowDisk)
+                .toList()) {
             for (ReplicaCandidate donor : emptiestFirst.reversed()) {
                 if (donor.fullness() <= receiver.fullness()) {
                     break;

@@ -13,6 +13,10 @@ final class ReplicaCandidate {
     final boolean silent;
     final boolean shortOfRoom;
     final boolean stalled;
+
+    /** That counts for less than a rack. */
+    final boolean hasSlowDisk;
+
     final boolean hasOldFiles;
     private final double weight;
 
@@ -45,6 +49,7 @@ final class ReplicaCandidate {
         this.hasOldFiles = member.hasOldFiles();
         this.shortOfRoom = placementExclusions.shortOfRoom().contains(id);
         this.stalled = placementExclusions.stalled().contains(id);
+        this.hasSlowDisk = placementExclusions.slowDisks().isPoorReceiver(id);
     }
 
     boolean mayReceive() {

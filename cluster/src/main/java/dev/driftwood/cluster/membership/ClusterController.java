@@ -3,6 +3,7 @@ package dev.driftwood.cluster.membership;
 import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.cluster.balance.SlowDisks;
 import dev.driftwood.cluster.membership.FailureDetector.Attendance;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.MapCommand;
@@ -98,12 +99,16 @@ final class ClusterController implements AutoCloseable {
                 failureDetector = new FailureDetector(term.get(), lostAfter, gossip, mapLog);
             }
             attendance = failureDetector.call();
+            SlowDisks slowDisks = attendance.shunned().slowDisks();
             absentees = Absentees.newBuilder()
                     .addAllNodes(names(attendance.silent()))
                     .addAllImpaired(names(failureDetector.impaired()))
                     .addAllBehind(names(failureDetector.behind()))
                     .addAllShortOfRoom(names(attendance.shunned().shortOfRoom()))
                     .addAllStalled(names(attendance.shunned().stalled()))
+                    .addAllDisksSuspected(names(slowDisks.suspected()))
+                    .addAllDisksLastinglySlow(names(slowDisks.lasting()))
+                    .addAllDisksLatelySlow(names(slowDisks.lately()))
                     .addAllLackingFiles(names(failureDetector.lackingFiles()))
                     .addAllLackingLeaders(names(failureDetector.lackingLeaders()))
                     .putAllLostFiles(failureDetector.lostFiles().entrySet().stream()

@@ -2,6 +2,7 @@ package dev.driftwood.cluster.membership;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.cluster.balance.SlowDisks;
 import dev.driftwood.cluster.membership.wire.SyncReply;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
@@ -63,6 +64,7 @@ final class FailureDetector {
     private Set<NodeId> lackingLeaders = Set.of();
     private Set<NodeId> shortOfRoom = Set.of();
     private final StalledMoveDetector stalls = new StalledMoveDetector();
+    private final SlowDiskTracker disks;
 
     private int turn;
     private boolean hasCalledAll;
@@ -74,6 +76,7 @@ final class FailureDetector {
         this.mapLog = mapLog;
         this.absences = new AbsenceTracker(lostAfter);
         this.unfitness = new AbsenceTracker(lostAfter);
+        this.disks = new SlowDiskTracker(lostAfter);
     }
 
     long term() {
@@ -128,6 +131,7 @@ final class FailureDetector {
         lackingLeaders = saying(replies, SyncReply::getLacksLeader);
         shortOfRoom = saying(replies, SyncReply::getShortOfRoom);
         stalls.record(map, absences.silent(), saying(replies, SyncReply::getReceiving), length);
+        SlowDisks slowDisks = disks.record(map, saying(replies, SyncReply::getSlowDisk), stalls.receivers(), length);
         Set<NodeId> returned =
                 replies.keySet().stream().filter(Member::lost).map(Member::id).collect(Collectors.toUnmodifiableSet());
         return new Attendance(
@@ -136,7 +140,7 @@ final class FailureDetector {
                 returned,
                 unfitness.silent(),
                 unfitness.overdue(),
-                new PlacementExclusions(shortOfRoom, stalls.stalled()));
+                new PlacementExclusions(shortOfRoom, stalls.stalled(), slowDisks));
     }
 
     /** A node learns which files it has missed only from the entries, so it stays behind until it is asked again after it has those. */
@@ -173,6 +177,7 @@ final class FailureDetector {
                         leadingSomeBehind,
                         lackingLeaders,
                         shortOfRoom,
+                        disks.watched(),
                         stalls.receivers())
                 .flatMap(Set::stream)
                 .collect(Collectors.toSet());

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.cluster.balance.SlowDisks;
 import dev.driftwood.cluster.balance.SplitPolicy;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.Drain;
@@ -183,8 +184,7 @@ public final class Membership implements AutoCloseable {
                         Deadline.after(STATUS_WAIT));
         map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
         Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
-        var placementExclusions =
-                new PlacementExclusions(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
+        var placementExclusions = exclusionsIn(found);
         Set<Member> emptied = Set.copyOf(MissingFileCounts.emptiedIn(map));
         Set<NodeId> lackingLeaders = nodes(found.getLackingLeadersList());
         Map<Member, SyncReply> replies = FanOut.ask(
@@ -205,6 +205,14 @@ public final class Membership implements AutoCloseable {
                 MissingFileCounts.of(map, replies, found),
                 LeaderlessGroups.of(replies),
                 found.getConclusive());
+    }
+
+    private static PlacementExclusions exclusionsIn(Absentees found) {
+        var slowDisks = new SlowDisks(
+                nodes(found.getDisksSuspectedList()),
+                nodes(found.getDisksLastinglySlowList()),
+                nodes(found.getDisksLatelySlowList()));
+        return new PlacementExclusions(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()), slowDisks);
     }
 
     private static Set<NodeId> nodes(List<String> names) {
