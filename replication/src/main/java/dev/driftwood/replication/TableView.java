@@ -8,8 +8,11 @@ import java.util.Optional;
  * them: they must not be kept, or used from another thread.
  */
 public interface TableView {
+    /** A value of this length lies apart from its key, and can be lost without it. */
+    int LONG_VALUE_BYTES = 1 << 10;
+
     /**
-     * A scan gives the key of a row even if its value, of 1 KiB or more, is damaged on this node.
+     * A scan gives the key of a row even if its long value is damaged on this node.
      *
      * @param loss what asking for such a value throws
      */
@@ -33,6 +36,11 @@ public interface TableView {
     }
 
     Optional<ByteString> get(ByteString key);
+
+    /** Like {@link #get}, but gives a row whose value is lost as a scan does. */
+    default Optional<Entry> find(ByteString key) {
+        return get(key).map(value -> new Entry(key, value));
+    }
 
     /** The entry with the greatest key that is not above {@code key}. */
     Optional<Entry> floor(ByteString key);

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
@@ -14,6 +16,8 @@ public final class MemoryTable implements Table {
     private final NavigableMap<ByteString, ByteString> entries =
             new ConcurrentSkipListMap<>(ByteString.unsignedLexicographicalComparator());
     private final Map<MachineId, MemoryTable> others = new HashMap<>();
+
+    private final Set<ByteString> lost = ConcurrentHashMap.newKeySet();
 
     private Optional<ByteString> lastReliedOn = Optional.empty();
     private boolean isEntryFull;
@@ -43,6 +47,7 @@ public final class MemoryTable implements Table {
     public MemoryTable copy() {
         var copy = new MemoryTable();
         copy.entries.putAll(entries);
+        copy.lost.addAll(lost);
         others.forEach((machine, table) -> copy.others.put(machine, table.copy()));
         return copy;
     }
@@ -56,18 +61,39 @@ public final class MemoryTable implements Table {
         return lastReliedOn;
     }
 
+    /** What reading a lost value throws. */
+    public static final class LostValue extends RuntimeException {}
+
+    /** As if every blob file were gone. */
+    public void loseLongValues() {
+        entries.forEach((key, value) -> {
+            if (value.size() >= LONG_VALUE_BYTES) {
+                lost.add(key);
+            }
+        });
+    }
+
+    public boolean hasLostValues() {
+        return !lost.isEmpty();
+    }
+
     public int size() {
         return entries.size();
     }
 
     @Override
     public Optional<ByteString> get(ByteString key) {
-        return Optional.ofNullable(entries.get(key));
+        return find(key).map(Entry::value);
+    }
+
+    @Override
+    public Optional<Entry> find(ByteString key) {
+        return Optional.ofNullable(entries.get(key)).map(value -> entry(Map.entry(key, value)));
     }
 
     @Override
     public Optional<Entry> floor(ByteString key) {
-        return Optional.ofNullable(entries.floorEntry(key)).map(MemoryTable::entry);
+        return Optional.ofNullable(entries.floorEntry(key)).map(this::entry);
     }
 
     @Override
@@ -78,11 +104,13 @@ public final class MemoryTable implements Table {
     @Override
     public void put(ByteString key, ByteString value) {
         entries.put(key, value);
+        lost.remove(key);
     }
 
     @Override
     public void delete(ByteString key) {
         entries.remove(key);
+        lost.remove(key);
     }
 
     @Override
@@ -96,10 +124,13 @@ public final class MemoryTable implements Table {
         var order = ByteString.unsignedLexicographicalComparator();
         return entries.tailMap(from, true).entrySet().stream()
                 .takeWhile(entry -> to.isEmpty() || order.compare(entry.getKey(), to) < 0)
-                .map(MemoryTable::entry);
+                .map(this::entry);
     }
 
-    private static Entry entry(Map.Entry<ByteString, ByteString> entry) {
-        return new Entry(entry.getKey(), entry.getValue());
+    private Entry entry(Map.Entry<ByteString, ByteString> entry) {
+        return new Entry(
+                entry.getKey(),
+                entry.getValue(),
+                lost.contains(entry.getKey()) ? Optional.of(new LostValue()) : Optional.empty());
     }
 }

@@ -143,6 +143,14 @@ final class ScriptedLog {
         return applied;
     }
 
+    synchronized void loseLongValues() {
+        table.loseLongValues();
+    }
+
+    synchronized boolean hasLostValues() {
+        return table.hasLostValues();
+    }
+
     synchronized int rows() {
         return table.size();
     }
@@ -193,6 +201,13 @@ final class ScriptedLog {
         }
         if (fate == Fate.SHORT_OF_ROOM && !machine.mayUseDiskReserve(command)) {
             throw new NotApplied.NoRoom("scripted");
+        }
+        try {
+            if (table.hasLostValues()) {
+                var _ = machine.apply(command, table.copy(), contextOf(to));
+            }
+        } catch (MemoryTable.LostValue _) {
+            throw new NotApplied.Damaged("it needs a lost row");
         }
         applied++;
         ByteString result = machine.apply(command, tableOf(to), contextOf(to));

@@ -51,7 +51,7 @@ record CommandDryRun(ReplicaDatabase state, MachineRegistry machines, BatchingPr
                     place > 0 && all.get(place - 1).getDeferred()
                             ? all.get(place - 1)
                             : Reply.newBuilder()
-                                    .setNotApplied("it needs a part of "
+                                    .setDamaged("it needs a part of "
                                             + state.context().group() + " that is damaged")
                                     .build());
         }

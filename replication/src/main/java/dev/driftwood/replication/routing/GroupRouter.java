@@ -352,6 +352,7 @@ public final class GroupRouter {
             case RESULT -> reply.getResult();
             case NOT_APPLIED -> throw new NotApplied(reply.getNotApplied());
             case NO_ROOM -> throw new NotApplied.NoRoom(reply.getNoRoom());
+            case DAMAGED -> throw new NotApplied.Damaged(reply.getDamaged());
             case UNKNOWN, APPLIED, MOVED, FROZEN, DEFERRED, OUTCOME_NOT_SET ->
                 throw new OutcomeUnknown(reply.getUnknown());
         };

@@ -1,6 +1,7 @@
 package dev.driftwood.replication.state;
 
 import dev.driftwood.base.FileTree;
+import dev.driftwood.replication.TableView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
     public static final long LARGEST_COMPACTION_BYTES = 192 << 20;
 
     /** A value of this length goes to a blob file. A shorter one costs less to compact than to find there. */
-    static final int LEAST_BLOB_BYTES = 1 << 10;
+    static final int LEAST_BLOB_BYTES = TableView.LONG_VALUE_BYTES;
 
     static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 

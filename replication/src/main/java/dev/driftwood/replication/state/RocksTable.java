@@ -82,6 +82,18 @@ final class RocksTable implements Table, AutoCloseable {
     }
 
     @Override
+    public Optional<Entry> find(ByteString key) {
+        try {
+            return Table.super.find(key);
+        } catch (DamagedReplicaException damage) {
+            if (!LostValueSearch.isAboutAValue(damage)) {
+                throw damage;
+            }
+            return Optional.of(new Entry(key, ByteString.EMPTY, Optional.of(damage)));
+        }
+    }
+
+    @Override
     public void relyOn(ByteString key) {
         try {
             Objects.requireNonNull(pending, "a query has no trial").checkOnTrial(stored(key));

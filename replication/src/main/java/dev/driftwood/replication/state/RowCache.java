@@ -64,6 +64,15 @@ final class RowCache {
             }
 
             @Override
+            public Optional<Entry> find(ByteString key) {
+                Optional<Entry> row = table.find(key);
+                if (!hasScanned && row.filter(Entry::hasLostValue).isEmpty()) {
+                    add(RocksTable.storedKey(machine, key), row.map(Entry::value), state);
+                }
+                return row;
+            }
+
+            @Override
             public Optional<Entry> floor(ByteString key) {
                 hasScanned = true;
                 return table.floor(key);

@@ -112,6 +112,8 @@ final class ExpiredRowCollector {
         boolean isDropped = dropChain(name, version.getChain()) && drop(row.key());
         if (isDropped && row.key().startsWith(RowKeys.HISTORY)) {
             KeyHistory.remove(table, name, version);
+        } else if (isDropped && VersionRows.isLong(version)) {
+            VersionRows.dropSummary(table, row.key());
         }
         return isDropped;
     }

@@ -80,8 +80,10 @@ record KeptDeletes(TableView table, ByteString name) {
 
     static boolean hasLostBytes(TableView table, long serial, Set<Ticket> lostFiles) {
         return RowDecoder.get(table, RowKeys.deleteExpiry(serial), DeleteExpiry.parser())
-                .filter(expiry ->
-                        ExtentChain.hasLostBytes(table, expiry.getNameBytes(), expiry.getChain(), lostFiles, true))
+                .filter(expiry -> table.find(RowKeys.deleted(expiry.getNameBytes(), expiry.getVersion()))
+                                .filter(TableView.Entry::hasLostValue)
+                                .isPresent()
+                        || ExtentChain.hasLostBytes(table, expiry.getNameBytes(), expiry.getChain(), lostFiles, true))
                 .isPresent();
     }
 
@@ -109,6 +111,7 @@ record KeptDeletes(TableView table, ByteString name) {
     /** A key's numbers rise with the dates of its deletes, and from one bucket of a name to the next. */
     private Version choose(Version oldest, DeletedAfter wanted) {
         Version newest = ListedRows.Row.of(
+                        table,
                         table.floor(RowKeys.deleted(name, Long.MAX_VALUE)).orElseThrow())
                 .version();
         Predicate<Version> counts =

@@ -210,8 +210,9 @@ final class KeyChange {
                 : head.toBuilder().putUserMetadata(attribute, value);
         OriginCopies.noteOwnAttribute(table, changed, attribute);
         if (current.equals(last.head())) {
-            table.put(RowKeys.head(name), changed.build().toByteString());
+            putHead(changed.build());
         } else {
+            VersionRows.dropSummary(table, RowKeys.history(name, KeyHistory.firstNumberOf(head)));
             KeyHistory.put(table, name, changed.build());
         }
         return resultOf(head);
@@ -319,6 +320,7 @@ final class KeyChange {
     }
 
     private void leaveTombstone(long number) {
+        last.dropSummary(table, name);
         table.delete(RowKeys.head(name));
         OriginDeletes.note(table, write);
         table.put(
@@ -396,9 +398,12 @@ final class KeyChange {
         Version head = skipped.isEmpty()
                 ? version
                 : version.toBuilder().clearSkipped().addAllSkipped(skipped).build();
-        table.put(
-                RowKeys.head(name),
-                new KeyEvents(shard, write).written(head, current).toByteString());
+        putHead(new KeyEvents(shard, write).written(head, current));
+    }
+
+    private void putHead(Version head) {
+        last.dropSummary(table, name);
+        VersionRows.put(table, RowKeys.head(name), head);
     }
 
     private ExtentChain chain(long number) {

@@ -2,6 +2,7 @@ package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.KeyStamp;
 import dev.driftwood.store.wire.ShardStateOrBuilder;
@@ -19,7 +20,16 @@ import java.util.function.Supplier;
  */
 record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version previous) {
     static KeyHead read(TableView table, Supplier<? extends ShardStateOrBuilder> state, ByteString name) {
-        Optional<Version> head = RowDecoder.get(table, RowKeys.head(name), Version.parser());
+        return of(RowDecoder.get(table, RowKeys.head(name), Version.parser()), table, state, name);
+    }
+
+    /** For a query that only lists the key's versions. */
+    static KeyHead asListed(TableView table, Supplier<? extends ShardStateOrBuilder> state, ByteString name) {
+        return of(VersionRows.listedHead(table, name), table, state, name);
+    }
+
+    private static KeyHead of(
+            Optional<Version> head, TableView table, Supplier<? extends ShardStateOrBuilder> state, ByteString name) {
         Optional<Version> tombstone =
                 head.isPresent() ? Optional.empty() : RowDecoder.get(table, RowKeys.tombstone(name), Version.parser());
         return new KeyHead(head, tombstone, head.or(() -> tombstone).orElseGet(() -> forgotten(state.get())));
@@ -31,6 +41,13 @@ record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version prev
                 .setNumber(state.getVersionFloor())
                 .setEarlierModifiedMillis(state.getForgottenModifiedMillis())
                 .build();
+    }
+
+    /** A short head costs no look-up. */
+    void dropSummary(Table table, ByteString name) {
+        if (head.filter(VersionRows::isLong).isPresent()) {
+            VersionRows.dropSummary(table, RowKeys.head(name));
+        }
     }
 
     /** 0 if the key is forgotten. */

@@ -46,9 +46,18 @@ public final class KeyHistory {
 
     /** Those with lower first numbers, the newest first. */
     Stream<Version> before(long firstNumber) {
+        return rowsBefore(firstNumber).map(KeyHistory::versionIn);
+    }
+
+    /** Only for queries. */
+    Stream<Version> listedBefore(long firstNumber) {
+        return rowsBefore(firstNumber).map(row -> ShardScan.asListed(VersionRows.listed(table, row)));
+    }
+
+    private Stream<TableView.Entry> rowsBefore(long firstNumber) {
         var rows = table.scan(
                 RowKeys.history(name, firstNumber).concat(RowKeys.LOWEST), TableView.endOf(RowKeys.historyOf(name)));
-        return StreamSupport.stream(rows.spliterator(), false).map(KeyHistory::versionIn);
+        return StreamSupport.stream(rows.spliterator(), false);
     }
 
     /** A version becomes current again only when all later ones are gone. So no other lies between those of one chain. */
@@ -60,13 +69,14 @@ public final class KeyHistory {
     }
 
     static void put(Table table, ByteString name, Version version) {
-        table.put(RowKeys.history(name, firstNumberOf(version)), version.toByteString());
+        VersionRows.put(table, RowKeys.history(name, firstNumberOf(version)), version);
         if (!version.getIsVersioned()) {
             table.put(RowKeys.nullVersion(name), RowKeys.number(firstNumberOf(version)));
         }
     }
 
     static void remove(Table table, ByteString name, Version version) {
+        VersionRows.dropSummary(table, RowKeys.history(name, firstNumberOf(version)));
         table.delete(RowKeys.history(name, firstNumberOf(version)));
         if (RowDecoder.number(table, RowKeys.nullVersion(name), 0) == firstNumberOf(version)) {
             table.delete(RowKeys.nullVersion(name));

@@ -14,8 +14,8 @@ import java.util.stream.StreamSupport;
 /** The keys that a listing goes through, in order, each with its newest version that the listing may show. */
 final class ListedRows {
     record Row(ByteString name, Version version) {
-        static Row of(TableView.Entry row) {
-            return new Row(RowKeys.nameIn(row.key()), RowDecoder.parse(row.value(), Version.parser()));
+        static Row of(TableView table, TableView.Entry row) {
+            return new Row(RowKeys.nameIn(row.key()), VersionRows.listed(table, row));
         }
     }
 
@@ -27,7 +27,7 @@ final class ListedRows {
         return () -> {
             Iterator<Row> heads = StreamSupport.stream(
                             table.scan(RowKeys.head(from), RowKeys.head(end)).spliterator(), false)
-                    .map(Row::of)
+                    .map(row -> Row.of(table, row))
                     .iterator();
             return withHistory
                     ? new Merger(table, heads, from, end, isShown).rows().iterator()
@@ -38,7 +38,7 @@ final class ListedRows {
     static Optional<Row> first(TableView table, ByteString fromKey, ByteString endKey) {
         var rows = table.scan(Collections.min(List.of(fromKey, endKey), ShardView.ORDER), endKey)
                 .iterator();
-        return Optional.ofNullable(rows.hasNext() ? rows.next() : null).map(Row::of);
+        return Optional.ofNullable(rows.hasNext() ? rows.next() : null).map(row -> Row.of(table, row));
     }
 
     private static final class Merger {

@@ -17,6 +17,7 @@ import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.ExpireMultipart;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.LostRow;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.Reservation;
@@ -134,6 +135,10 @@ public final class ObjectMachine implements ReplicatedMachine, ObjectWritingMach
                 KeptDeletes.noteUnkeptUntil(state, command.getKeptNoDeletesUntil());
                 yield Applied.newBuilder();
             }
+            case GIVE_UP_METADATA -> {
+                VersionRows.giveUpMetadata(table, command.getGiveUpMetadata());
+                yield Applied.newBuilder();
+            }
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART ->
@@ -193,6 +198,10 @@ public final class ObjectMachine implements ReplicatedMachine, ObjectWritingMach
             case FILE_NAMED ->
                 view.fileNamed(query.getFileNamed())
                         .orElseGet(StoredFile::getDefaultInstance)
+                        .toByteString();
+            case LOST_ROW_OF ->
+                VersionRows.newestLost(table, query.getLostRowOf())
+                        .orElseGet(LostRow::getDefaultInstance)
                         .toByteString();
             case END_OF_MULTIPART ->
                 MultipartEndGuard.find(table, view.state().getClock(), query.getEndOfMultipart())

@@ -78,7 +78,7 @@ public final class OriginDeletes {
 
     /** Empty if the origin still answers for the key. */
     static Optional<Version> lastKnownOf(TableView table, long origin, ByteString name) {
-        return RowDecoder.get(table, RowKeys.head(name), Version.parser())
+        return VersionRows.listedHead(table, name)
                 .or(() -> Optional.of(MARKER).filter(_ -> has(table, origin, name)))
                 .or(() -> new KeyHistory(table, name).newest())
                 .map(version -> displacedOf(table, origin, name)

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
  * T origin name              number      the revision of the catalog under which the key was deleted, while its bucket follows that origin
  * v len name version         Version     a replaced version, for a while
  * n sorted ~first            Version     a version or a delete marker that is kept for good, the newest first
+ * S row                      Version     the summary of that head or row of a history, if it is long
  * l name                     number      the first number of the one among those whose id is 0
  * q sorted number            Version     a deleted version, while its delete can be undone
  * d serial                   DeleteExpiry  of each of those, oldest first
@@ -62,6 +63,10 @@ final class RowKeys {
 
     static ByteString head(ByteString name) {
         return HEADS.concat(name);
+    }
+
+    static ByteString summary(ByteString row) {
+        return numbered('S').concat(row);
     }
 
     static ByteString tombstone(ByteString name) {

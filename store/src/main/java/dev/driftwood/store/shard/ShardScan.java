@@ -113,7 +113,7 @@ final class ShardScan {
             return OriginDeletes.lastKnownOf(table, request.getOrigin(), name);
         }
         if (!request.getWithHistory() && !request.hasDeleted()) {
-            return RowDecoder.get(table, RowKeys.head(name), Version.parser());
+            return VersionRows.listedHead(table, name);
         }
         var rows = rowsBetween(name, CommonPrefixRollUp.successorOf(name)).iterator();
         return rows.hasNext() ? Optional.of(rows.next().version()) : Optional.empty();

@@ -82,14 +82,14 @@ public final class ShardView {
         }
         Located.Builder located = Located.newBuilder();
         Optional<Version> version =
-                request.getVersion() == 0 ? locateHead(name, located) : version(table, name, request.getVersion());
+                request.getVersion() == 0 ? locateHead(request, located) : version(table, name, request.getVersion());
         if (request.getHistoryLimit() > 0) {
             Stream.concat(
                             version.stream()
-                                    .filter(head -> KeyHistory.firstNumberOf(head) < request.getHistoryBefore()),
-                            new KeyHistory(table, name).before(request.getHistoryBefore()))
+                                    .filter(head -> KeyHistory.firstNumberOf(head) < request.getHistoryBefore())
+                                    .map(ShardScan::asListed),
+                            new KeyHistory(table, name).listedBefore(request.getHistoryBefore()))
                     .limit(request.getHistoryLimit())
-                    .map(ShardScan::asListed)
                     .forEach(located::addHistory);
         }
 
@@ -108,8 +108,11 @@ public final class ShardView {
         return located.build();
     }
 
-    private Optional<Version> locateHead(ByteString name, Located.Builder located) {
-        KeyHead key = KeyHead.read(table, this::state, name);
+    private Optional<Version> locateHead(Locate request, Located.Builder located) {
+        ByteString name = request.getNameBytes();
+        KeyHead key = request.getHistoryLimit() > 0
+                ? KeyHead.asListed(table, this::state, name)
+                : KeyHead.read(table, this::state, name);
         located.setLastNumber(key.lastNumber()).setNextNumber(key.nextNumber(era));
         key.skippedBy(era).forEach(located::addSkipped);
         KeyRows staged = StagedRows.read(table, name);
@@ -183,7 +186,7 @@ public final class ShardView {
                 if (range.contains(KeyHash.of(name.toByteArray()))) {
                     kept.add(new Kept(
                             name.toStringUtf8(),
-                            RowDecoder.parse(row.value(), Version.parser()),
+                            VersionRows.listed(table, row),
                             row.key().startsWith(RowKeys.HEADS),
                             row.key().startsWith(RowKeys.DELETED)));
                 }

@@ -75,7 +75,7 @@ record VersionRetention(ShardUpdate shard, Write write) {
     /** Whatever a delete removes without naming it is kept, be it the head or the history's version without an id. */
     private void remove(Version version, long chainInUse) {
         discard(version, chainInUse);
-        if (canBeUndone() && isVisible(version) && !version.getIsDeleteMarker()) {
+        if (canBeUndone() && isVisible(version) && !version.getIsDeleteMarker() && !version.getHasLostMetadata()) {
             Version.Builder kept =
                     version.toBuilder().setBucketId(write.getBucketId()).setNoncurrentMillis(endOf(version));
             if (version.getNoncurrentMillis() != 0) {

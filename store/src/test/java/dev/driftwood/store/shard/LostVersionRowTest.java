@@ -15,6 +15,7 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.wire.LostRow;
 import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,18 +32,28 @@ class LostVersionRowTest {
     private static final ObjectName NAME = ObjectName.parse("box/key");
 
     @Test
-    @ExpectedToFail(issue = "An object whose metadata is lost cannot be deleted", with = "the command that is refused")
     void anObjectWhoseLongMetadataIsLostCanBeDeleted(@TempDir Path folder) throws Exception {
+        assertCanBeDeleted(FormatVersion.current(), folder);
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "An object from before the upgrade whose metadata is lost cannot be deleted",
+            with = "the command that is refused")
+    void soCanOneThatV51Wrote(@TempDir Path folder) throws Exception {
+        assertCanBeDeleted(FormatVersion.V51, folder);
+    }
+
+    private static void assertCanBeDeleted(FormatVersion writer, Path folder) throws Exception {
         var machines = new MachineRegistry();
         machines.register(new ObjectMachine(new ObjectHeat(() -> 0)));
         var metadata = new Metadata("text/plain", Map.of("note", "x".repeat(1500)));
+        Command put = entryOf(new Mutation.Put(NAME, ByteString.EMPTY, metadata, Condition.ALWAYS), 1)
+                .getFirst();
         try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime)) {
             try (var state = new ReplicaDatabase(SHARD, folder, memory)) {
                 state.apply(
-                        1,
-                        1,
-                        entryOf(new Mutation.Put(NAME, ByteString.EMPTY, metadata, Condition.ALWAYS), 1),
-                        machines);
+                        1, 1, List.of(put.toBuilder().setFormat(writer.number()).build()), machines);
                 state.flush();
             }
             try (var blobs = Files.newDirectoryStream(folder, "*.blob")) {
@@ -50,7 +61,19 @@ class LostVersionRowTest {
             }
 
             try (var state = ReplicaDatabase.despiteDamage(SHARD, folder, memory)) {
-                assertThat(state.firstToMeetDamage(entryOf(new Mutation.Delete(NAME, Condition.ALWAYS), 2), machines))
+                List<Command> delete = entryOf(new Mutation.Delete(NAME, Condition.ALWAYS), 2);
+                assertThat(state.firstToMeetDamage(delete, machines)).isPresent();
+                LostRow lost = state.readAndCache(
+                        ObjectMachine.ID.value(),
+                        (table, _) -> VersionRows.newestLost(table, ByteString.copyFromUtf8(NAME.toString()))
+                                .orElseGet(LostRow::getDefaultInstance));
+                state.apply(
+                        1,
+                        2,
+                        entryOf(dev.driftwood.store.wire.Command.newBuilder().setGiveUpMetadata(lost)),
+                        machines);
+
+                assertThat(state.firstToMeetDamage(delete, machines))
                         .as("the command that is refused")
                         .isEmpty();
             }
@@ -96,6 +119,10 @@ class LostVersionRowTest {
         var body = dev.driftwood.store.wire.Command.newBuilder().setWrite(WriteCommands.write(mutation, Instant.EPOCH));
         body.getWriteBuilder().getAdmittedByBuilder().setRevision(1);
         body.getWriteBuilder().getTicketBuilder().setNonce(nonce);
+        return entryOf(body);
+    }
+
+    private static List<Command> entryOf(dev.driftwood.store.wire.Command.Builder body) {
         return List.of(Command.newBuilder()
                 .setMachine(ObjectMachine.ID.value())
                 .setFormat(FormatVersion.current().number())
