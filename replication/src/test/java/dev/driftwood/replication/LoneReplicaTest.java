@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.replica.Gates;
+import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.testing.ExpectedToFail;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -226,7 +229,7 @@ class LoneReplicaTest {
                                 eraser.id(),
                                 Eraser.READ_FIRST,
                                 Deadline.after(TestCluster.PATIENCE)))
-                .isInstanceOf(NotApplied.class)
+                .isInstanceOf(NotApplied.Damaged.class)
                 .hasMessageContaining("that is damaged");
 
         assertThat(node.append("later")).isEqualTo(length + 1);
@@ -246,8 +249,45 @@ class LoneReplicaTest {
                                 eraser.id(),
                                 Eraser.RELY_ON_FIRST,
                                 Deadline.after(TestCluster.PATIENCE)))
-                .isInstanceOf(NotApplied.class)
+                .isInstanceOf(NotApplied.Damaged.class)
                 .hasMessageContaining("that is damaged");
+    }
+
+    @Test
+    void aLeaderThatHasAnEntryToApplyLogsNoSuchCommandEither() throws Exception {
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        var eraser = new Eraser(new MachineId(10));
+        var slow = new Slow(new MachineId(20), new CompletableFuture<>(), new CompletableFuture<>());
+        node.groups().register(eraser);
+        node.groups().register(slow);
+        var leader = (LocalReplica) node.replica().orElseThrow();
+
+        Gates.commitWithoutTrial(leader, slow.id());
+        try {
+            cluster.runUntil(slow.hasBegun::isDone);
+            assertThatThrownBy(() -> Gates.proposeOnce(
+                            leader, eraser.id(), Eraser.RELY_ON_FIRST, Deadline.after(TestCluster.PATIENCE)))
+                    .isInstanceOf(NotApplied.class);
+        } finally {
+            slow.mayEnd.complete(true);
+        }
+    }
+
+    private record Slow(MachineId id, CompletableFuture<Boolean> hasBegun, CompletableFuture<Boolean> mayEnd)
+            implements ReplicatedMachine {
+        @Override
+        public ByteString apply(ByteString command, Table state, ApplyContext context) {
+            hasBegun.complete(true);
+            var _ = mayEnd.join();
+            return command;
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, ApplyContext context) {
+            return query;
+        }
     }
 
     @Test

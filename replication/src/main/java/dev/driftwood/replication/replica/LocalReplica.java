@@ -447,13 +447,10 @@ public final class LocalReplica implements Replica {
             return CompletableFuture.failedFuture(
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
-        // Any other replica may have lost the same row, without knowing it either.
-        if (applied().getIndex() >= raft.end().index()) {
-            return new CommandDryRun(state, host.machines(), this::append).commit(batch);
-        }
-        return state.bearsDamage()
-                ? CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " has entries to apply"))
-                : append(batch);
+        // Every replica may have lost the same row without knowing it, so no command is logged untried.
+        return raft.hasApplied(raft.end().index())
+                ? new CommandDryRun(state, host.machines(), this::append).commit(batch)
+                : CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " has entries to apply"));
     }
 
     private CompletableFuture<List<Reply>> append(Batch batch) {

@@ -1,7 +1,9 @@
 package dev.driftwood.replication.replica;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.RatisGroups;
@@ -79,6 +81,18 @@ public final class Gates {
                 .addCommands(Command.newBuilder().setMachine(machine.value()))
                 .build();
         var _ = leader.raft().leadership().commit(entry, Duration.ZERO);
+    }
+
+    /** As one try of a router, which would send a command that is refused again. */
+    public static void proposeOnce(Replica leader, MachineId machine, ByteString body, Deadline deadline)
+            throws GroupFailure {
+        var _ = ((LocalReplica) leader)
+                .propose(
+                        Command.newBuilder()
+                                .setMachine(machine.value())
+                                .setBody(body)
+                                .build(),
+                        deadline);
     }
 
     /** Whether every file has its parity by now. */

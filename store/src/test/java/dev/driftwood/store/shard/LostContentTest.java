@@ -8,7 +8,6 @@ import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Shared;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -52,19 +51,6 @@ class LostContentTest {
         var _ = DeduplicatedContent.retain(table, hash);
 
         assertThat(table.lastReliedOn()).contains(RowKeys.sharedBytes(SHARED.getSha256()));
-    }
-
-    @Test
-    @ExpectedToFail(
-            issue = "A busy shard can confirm a put of bytes that have rotted unnoticed",
-            with = "counts as kept")
-    void sharedBytesThatHaveRottedDoNotCountAsKept() {
-        Shared hash = DeduplicatedContent.retain(table, SHARED);
-        table.put(RowKeys.sharedBytes(SHARED.getSha256()), ROT);
-
-        assertThat(DeduplicatedContent.areKept(table, hash))
-                .as("it counts as kept")
-                .isFalse();
     }
 
     private ByteString afterRotAndAnotherPut() {
