@@ -13,8 +13,10 @@
 | Keep all metadata in a row of its own | A second read in every look-up |
 | Give lost metadata up without being asked | A holder that is down may still have it |
 
-**Fix.** A long row of a head or a history has a short summary beside it, in the table files (`VersionRows`). Listings use that if the row is lost. When a leader refuses a client's put or delete for damage, the writer has the summary take the row's place, and sends the write again.
+**Fix.** A long row of a head or a history has a short summary beside it, in the table files (`VersionRows`). Listings use that if the row is lost. When a leader refuses a client's unconditional put or delete for damage, the writer asks every holder. If all have lost the row, it has the summary take its place, and sends the write again.
 That version is never served without its metadata, and is not kept for `undelete`. A kept delete whose row is lost is dropped early, like one whose bytes are.
+
+**Wrong guess.** The first fix went by one replica's word, since the client wanted the version gone. An outside test on three nodes showed that a put with versioning, or one whose condition failed, then wiped the sound row of a holder that was down.
 
 **Tests.** `LostMetadataTest` and `LostVersionRowTest`.
 

@@ -99,14 +99,28 @@ class LostMetadataTest extends StoreScenario {
         assertThat(rig.log.hasLostValues()).isFalse();
     }
 
-    /** A holder that is down may still have it. */
+    @Test
+    void nothingIsGivenUpWhileAHolderIsDownThatMayStillHaveIt() {
+        var _ = put(LONG);
+        rig.log.loseLongValues();
+        c.kill();
+
+        assertThatThrownBy(() -> a.store()
+                        .write(new Mutation.Delete(PHOTO, Condition.ALWAYS), Deadline.after(Duration.ofSeconds(2))))
+                .isInstanceOf(StoreException.class);
+
+        assertThat(rig.log.hasLostValues()).isTrue();
+    }
+
     @Test
     void aWriteThatWouldKeepTheVersionGivesNothingUp() {
         var _ = put(LONG);
         rig.log.loseLongValues();
 
         for (Mutation write : List.of(
-                new Mutation.Put(PHOTO, TEXT, Metadata.NONE, Condition.ABSENT), new Mutation.Append(PHOTO, TEXT))) {
+                new Mutation.Put(PHOTO, TEXT, Metadata.NONE, Condition.ABSENT),
+                new Mutation.Delete(PHOTO, new Condition.VersionIs(99)),
+                new Mutation.Append(PHOTO, TEXT))) {
             assertThatThrownBy(() -> a.store().write(write, Deadline.after(Duration.ofMillis(300))))
                     .isInstanceOf(StoreException.class);
         }

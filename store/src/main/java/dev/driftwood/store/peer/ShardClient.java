@@ -41,7 +41,6 @@ import dev.driftwood.store.wire.DeletedKeys;
 import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.wire.LostRow;
 import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.ReceiptPage;
 import dev.driftwood.store.wire.Scan;
@@ -133,20 +132,6 @@ public final class ShardClient {
     public Applied propose(GroupRecipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         return RowDecoder.parse(
                 groups.propose(to, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
-    }
-
-    /** If a row of the key's versions is lost, its summary takes its place. See {@code VersionRows}. */
-    public void giveUpLostMetadata(ByteString name, Deadline deadline) {
-        KeyHash key = KeyHash.of(name.toByteArray());
-        LostRow lost = query(key, Query.newBuilder().setLostRowOf(name), LostRow.parser(), deadline);
-        try {
-            if (!lost.getKey().isEmpty()) {
-                var _ = propose(
-                        key, Command.newBuilder().setGiveUpMetadata(lost).build(), deadline);
-            }
-        } catch (NotApplied | OutcomeUnknown _) {
-            // The write that needs this is refused again, and comes back here.
-        }
     }
 
     /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */

@@ -17,7 +17,6 @@ import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.ExpireMultipart;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.wire.LostRow;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.Reservation;
@@ -198,10 +197,6 @@ public final class ObjectMachine implements ReplicatedMachine, ObjectWritingMach
             case FILE_NAMED ->
                 view.fileNamed(query.getFileNamed())
                         .orElseGet(StoredFile::getDefaultInstance)
-                        .toByteString();
-            case LOST_ROW_OF ->
-                VersionRows.newestLost(table, query.getLostRowOf())
-                        .orElseGet(LostRow::getDefaultInstance)
                         .toByteString();
             case END_OF_MULTIPART ->
                 MultipartEndGuard.find(table, view.state().getClock(), query.getEndOfMultipart())

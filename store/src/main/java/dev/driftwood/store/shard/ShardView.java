@@ -11,6 +11,7 @@ import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.LostRow;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.ShardState;
@@ -160,6 +161,11 @@ public final class ShardView {
                 .before(Long.MAX_VALUE)
                 .limit(limit)
                 .toList();
+    }
+
+    /** The newest rows of the key's versions that this replica has lost, if they have a summary. */
+    public List<LostRow> lostRowsOf(ByteString name) {
+        return VersionRows.newestLost(table, name);
     }
 
     boolean mayBeOrphan(Version version) {

@@ -5,6 +5,7 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.LostRow;
 import dev.driftwood.store.wire.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -12,12 +13,14 @@ import java.util.stream.StreamSupport;
 /**
  * The rows of heads and of histories. Long metadata puts such a row's value apart from its key, where it can be lost alone. So a long
  * row has a summary beside it, which is the version as listings show it. A listing makes do with that, and a client's put or delete has
- * it take the lost row's place.
+ * it take the place of a row that every holder has lost.
  *
  * <p>Why replicas agree: no command asks whether a row is lost, since only some may have lost it. A query asks, and a command that reads
  * only the summary then replaces the row on all of them. A summary goes whenever its row does, so a late command revives nothing.
  */
 final class VersionRows {
+    private static final int MOST_LOST_NAMED = 64;
+
     private VersionRows() {}
 
     /** The row must have no summary: it is new, or has been {@link #dropSummary prepared}. */
@@ -56,18 +59,20 @@ final class VersionRows {
     }
 
     /** Only for queries. */
-    static Optional<LostRow> newestLost(TableView table, ByteString name) {
+    static List<LostRow> newestLost(TableView table, ByteString name) {
         return Stream.concat(
                         table.find(RowKeys.head(name)).stream(),
                         StreamSupport.stream(
                                 table.scanPrefix(RowKeys.historyOf(name)).spliterator(), false))
                 .filter(TableView.Entry::hasLostValue)
-                .findFirst()
+                .limit(MOST_LOST_NAMED)
                 .flatMap(row -> summaryOf(table, row.key())
                         .map(summary -> LostRow.newBuilder()
                                 .setKey(row.key())
                                 .setNumber(summary.getNumber())
-                                .build()));
+                                .build())
+                        .stream())
+                .toList();
     }
 
     static void giveUpMetadata(Table table, LostRow lost) {

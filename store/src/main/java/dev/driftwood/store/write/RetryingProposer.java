@@ -7,6 +7,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -69,7 +70,7 @@ final class RetryingProposer {
             } catch (NotApplied | OutcomeUnknown failure) {
                 inDoubt |= failure instanceof OutcomeUnknown;
                 if (failure instanceof NotApplied.Damaged && replacesAVersion(command.getWrite())) {
-                    node.shards().giveUpLostMetadata(command.getWrite().getNameBytes(), deadline.get());
+                    node.lostMetadata().giveUpOne(command.getWrite().getNameBytes(), deadline.get());
                 }
                 if (!deadline.get().pause(RETRY_PAUSE)) {
                     throw new StoreException.Unavailable(
@@ -81,12 +82,10 @@ final class RetryingProposer {
         }
     }
 
-    /** A write that yields to the version that is there, or that keeps some of its metadata, gives none up. */
+    /** A write whose condition may fail, or that keeps some of the metadata, gives none up. */
     private static boolean replacesAVersion(Write write) {
         return (write.hasPut() || write.hasDelete())
-                && write.getCopiedFrom() == 0
                 && write.getKeptAttributesCount() == 0
-                && (!write.getPrecondition().hasExists()
-                        || write.getPrecondition().getExists());
+                && write.getPrecondition().getKindCase() == Precondition.KindCase.KIND_NOT_SET;
     }
 }

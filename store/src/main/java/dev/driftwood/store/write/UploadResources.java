@@ -28,6 +28,7 @@ public final class UploadResources {
 
     private final ShardClient shards;
     private final PerKeyWriteBatcher batcher;
+    private final LostMetadata lostMetadata;
     private final Transport transport;
     private final BlobStore shelf;
     private final DeletionFence deletionFence;
@@ -38,6 +39,7 @@ public final class UploadResources {
             ShardClient shards, Transport transport, BlobStore shelf, DeletionFence deletionFence, Budget memory) {
         this.shards = shards;
         this.batcher = new PerKeyWriteBatcher(shards::propose, transport.lag()::waitedAtPeer);
+        this.lostMetadata = new LostMetadata(transport, shards);
         this.transport = transport;
         this.shelf = shelf;
         this.deletionFence = deletionFence;
@@ -46,6 +48,10 @@ public final class UploadResources {
 
     PerKeyWriteBatcher batcher() {
         return batcher;
+    }
+
+    LostMetadata lostMetadata() {
+        return lostMetadata;
     }
 
     ShardClient shards() {

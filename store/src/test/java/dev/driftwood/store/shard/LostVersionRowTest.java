@@ -65,7 +65,8 @@ class LostVersionRowTest {
                 assertThat(state.firstToMeetDamage(delete, machines)).isPresent();
                 LostRow lost = state.readAndCache(
                         ObjectMachine.ID.value(),
-                        (table, _) -> VersionRows.newestLost(table, ByteString.copyFromUtf8(NAME.toString()))
+                        (table, _) -> VersionRows.newestLost(table, ByteString.copyFromUtf8(NAME.toString())).stream()
+                                .findFirst()
                                 .orElseGet(LostRow::getDefaultInstance));
                 state.apply(
                         1,
