@@ -8,7 +8,7 @@
 
 **Wrong guess.** Both cases had come up while 6808 was written, and were left to `undelete`. That lasts a day, and nothing told the owner to run it.
 
-**Fix.** A copy bears the spell in which it was made: one address, followed without a break. Only a copy of the present spell goes, and none that has been tagged here. Each is logged.
+**Fix.** A copy bears the spell in which it was made: one address, followed without a break. Only a copy of the present spell goes, and none that has been tagged here. The shard checks that again, since the same test then found that a tag may arrive while the origin is asked. Each delete is logged.
 
 **Tests.** `StaleCopiesTest.whatAFinishedMoveHasLeftOutlastsTheOldStore` and `soDoesACopyFromBeforeAChange`.
 

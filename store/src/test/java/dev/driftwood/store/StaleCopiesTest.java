@@ -105,6 +105,16 @@ class StaleCopiesTest extends OriginScenario {
         assertThat(dropCopyOf("cat")).isInstanceOf(WriteResult.ConditionFailed.class);
     }
 
+    @Test
+    void norACopyThatHasJustBeenTaggedHere() {
+        origin.put("cat", "meow");
+        read("cat");
+        store.write(
+                new Mutation.SetAttribute(name("cat"), MetadataRules.TAGS, "a=b", OptionalLong.empty()), deadline());
+
+        assertThat(dropCopyOf("cat")).isInstanceOf(WriteResult.ConditionFailed.class);
+    }
+
     private WriteResult dropCopyOf(String key) {
         OriginRecord followed =
                 store.origins().settings().describe(BUCKET, deadline()).orElseThrow();

@@ -26,7 +26,9 @@ record OriginCopies(ShardUpdate shard, Write write) {
                 && (!isOfTheFollowedOrigin()
                         || OriginDeletes.has(shard.table(), origin, write.getNameBytes())
                         || current.or(this::newestOfHistory)
-                                .filter(version -> !version.getIsCopy())
+                                .filter(version -> !version.getIsCopy()
+                                        || (write.hasDelete()
+                                                && version.getCopyNote().getOwnAttributesCount() > 0))
                                 .isPresent());
     }
 
