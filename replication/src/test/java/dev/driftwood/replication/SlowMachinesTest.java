@@ -2,6 +2,7 @@ package dev.driftwood.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.TestCluster.Node;
@@ -10,9 +11,11 @@ import dev.driftwood.replication.routing.GroupRequestService;
 import dev.driftwood.replication.wire.Barrier;
 import dev.driftwood.replication.wire.BarrierRequest;
 import dev.driftwood.replication.wire.Envelope;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.Test;
@@ -27,43 +30,31 @@ class SlowMachinesTest {
     Path folder;
 
     @Test
-    void aSlowFollowerIsSentOnlyEntriesThatAreCommittedWithoutItUntilItIsNeeded() throws Exception {
+    void aSlowFollowerStandsInForTheQuickOneButDoesNotTakeItsPlace() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node leader = cluster.node(0);
-            var waitedFor = List.of(new AtomicInteger(), new AtomicInteger(), new AtomicInteger());
-            for (int i = 1; i <= 2; i++) {
-                AtomicInteger count = waitedFor.get(i);
-                cluster.node(i).tap(RaftReplica.MESSAGE, (request, caller, node) -> {
-                    if (request.getKind() == Envelope.Kind.APPEND) {
-                        var append = AppendEntriesRequestProto.parseFrom(
-                                request.getBody().toByteArray());
-                        append.getEntriesList().stream()
-                                .filter(entry -> entry.getIndex() > append.getLeaderCommit())
-                                .forEach(_ -> count.incrementAndGet());
-                    }
-                    return node.handle(request, caller);
-                });
-            }
-            for (int i = 0; i < 10; i++) {
-                leader.save("first");
-            }
-            int busier = waitedFor.get(1).get() > waitedFor.get(2).get() ? 1 : 2;
-            Node slow = cluster.node(busier);
+            Node quick = cluster.node(1);
+            var isHeld = new AtomicBoolean();
+            var wasWaitedFor = new AtomicBoolean();
+            quick.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
+                Deadline.after(TestCluster.PATIENCE).await(() -> !isHeld.get());
+                wasWaitedFor.compareAndSet(false, hasUncommittedEntry(request));
+                return node.handle(request, caller);
+            });
+            var inARow = new AtomicInteger();
 
             cluster.runUntil(() -> {
-                slowDown(slow);
-                int before = waitedFor.get(busier).get();
-                for (int i = 0; i < 3; i++) {
-                    leader.save("second");
-                }
-                return leader.transport().isSlow(slow.id())
-                        && waitedFor.get(busier).get() == before;
+                slowDown(cluster.node(2));
+                isHeld.set(true);
+                leader.save("without the quick one");
+                isHeld.set(false);
+                int length = leader.length();
+                assertThat(quick.length()).isEqualTo(length);
+                wasWaitedFor.set(false);
+                leader.save("with it");
+                return inARow.updateAndGet(count -> wasWaitedFor.get() ? count + 1 : 0) >= 10;
             });
-
-            cluster.node(3 - busier).stop();
-            leader.save("third");
-            assertThat(slow.items()).endsWith("third");
         }
     }
 
@@ -118,6 +109,14 @@ class SlowMachinesTest {
                     .as("it was asked %s times while it was slow", asked)
                     .isTrue();
         }
+    }
+
+    private static boolean hasUncommittedEntry(Envelope message) throws IOException {
+        if (message.getKind() != Envelope.Kind.APPEND) {
+            return false;
+        }
+        var append = AppendEntriesRequestProto.parseFrom(message.getBody().toByteArray());
+        return append.getEntriesList().stream().anyMatch(entry -> entry.getIndex() > append.getLeaderCommit());
     }
 
     private static void read(Node reader) throws NotApplied {
