@@ -39,6 +39,12 @@ The layout is random, so the two disks share up to six shards of 40, and **only 
 - The first of those runs never became `settled`, since the status planned without knowing of slow disks.
 - **A slow disk counted for more than a rack.** A second reader drained the only rack mate of a disk that had been slow, and 22 of 24 shards ended with two replicas in one rack. It had shared a flag with receivers that stall. It now ranks below racks, and no move that repairs a group or gains a rack is called off for it.
 
+## On 24 machines
+
+One run of the mix of phones had two disks at 20 MiB/s and 50 operations a second for 55 s. **96% to 98.7% were on time, and 96% with a crash,** where other machines had given 69% to 88%. The run had the day's other changes too, those to admission among them.
+And **the moves cannot have been the cause:** all 23 began within about 10 s, but the first ended some 30 s later, and half of them after the fault. Why they took so long was not traced. A guess is that files are fetched in the background, and the cores were busy.
+Meanwhile 279 accepted calls timed out, as shards with both disks could not store their outputs' files.
+
 ## What stands in the way
 
 - **99% is missed for the first 25 s.** Leads take 3 to 4 s to leave, and a shard that has both disks is late until its first move has ended. Only about a fifth of those disks' syncs were for such shards' logs. Witnesses' records were two fifths, and the ledger with its outside counter a fifth.
