@@ -6,7 +6,9 @@
 
 **Cause.** It asked only which nodes vote.
 
-**Fix.** The roll call names the nodes that lack a leader, and `status` asks those in which groups. A holder that has had none for 5 s, which is when calls are refused, does not count for that group.
+**Fix.** The roll call names the nodes that lack a leader or are behind, and `status` asks those in which groups. A holder that has had none for 5 s, which is when calls are refused, does not count for that group.
+
+**Wrong guess.** At first only nodes that lack a leader were asked. Three real nodes, on which one shard could not be opened, showed that such a node is only behind.
 
 **Test.** `AvailabilityTest.aShardWhoseHoldersVoteAndElectNobodyIsNotAvailable`.
 

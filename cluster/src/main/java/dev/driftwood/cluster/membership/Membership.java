@@ -187,11 +187,14 @@ public final class Membership implements AutoCloseable {
         var placementExclusions = exclusionsIn(found);
         Set<Member> emptied = Set.copyOf(MissingFileCounts.emptiedIn(map));
         Set<NodeId> lackingLeaders = nodes(found.getLackingLeadersList());
+        // A replica that cannot be opened shows only as its node being behind.
+        Set<NodeId> behind = nodes(found.getBehindList());
         Map<Member, SyncReply> replies = FanOut.ask(
                 map.members().stream()
                         .filter(member -> !suspects.contains(member.id()))
                         .filter(member -> emptied.contains(member)
                                 || lackingLeaders.contains(member.id())
+                                || behind.contains(member.id())
                                 || (rollCall.isEmpty() && member.role() == Role.STORAGE && !member.lost()))
                         .toList(),
                 gossip::call);
@@ -200,7 +203,7 @@ public final class Membership implements AutoCloseable {
                 suspects,
                 transport::isStarved,
                 waiting,
-                nodes(found.getBehindList()),
+                behind,
                 placementExclusions,
                 MissingFileCounts.of(map, replies, found),
                 LeaderlessGroups.of(replies),
