@@ -23,3 +23,6 @@ With two busy loops on each core, real nodes served 152, 124, 121 and 113 of the
 **Cost.** Those cores were full, and the calls took 2.3 s, as against 1.7 before the burst. The half that used to be admitted took 1 s.
 
 **What is left.** If threads lag and nearly all calls also wait for something that was not foreseen, such as slow syncs on every node, the two limits agree on a queue that is none.
+
+While a test suite took 95% of the same cores, at a load average of 240, the test of calls beside a slow shard still had 34%, 41% and 50% of its other calls refused, against 42% before.
+Those that succeeded took 0.4 to 0.9 s. Whether the nodes had any room then was not measured, since the control was not run.
