@@ -10,4 +10,6 @@ It was left open by [5522](5522-a-backup-lacked-the-deletes-of-a-move.md). A buc
 
 **Shown by** `MovingFromMinioTest.aRestoredBucketThatFollowsAgainGetsWhatItsOriginHasOverwritten`.
 
+**What the first version got wrong.** It required the new field of every request, which broke those of 0.3.0. `BackupTest` showed that.
+
 **Cost.** 13 bytes in each line of a backup's list, and about 60 for a copy. An earlier backup has no marks, and restores as before.

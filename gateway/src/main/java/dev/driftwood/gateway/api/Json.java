@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Records become JSON with names in snake case, and enums in lower case. */
 public final class Json {
@@ -74,6 +75,15 @@ public final class Json {
                         .with(
                                 DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
                                 DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)));
+    }
+
+    /** The same, for a type to which a later release has added fields. */
+    public static <T> T parseComplete(byte[] body, Class<T> type, Consumer<JsonNode> addDefaults)
+            throws RequestFailure {
+        JsonNode tree = exactTree(body);
+        requireWholeCharacters(tree);
+        addDefaults.accept(tree);
+        return parseComplete(bytes(tree), type);
     }
 
     private static Object parse(byte[] body, ObjectReader reader) throws RequestFailure {

@@ -39,6 +39,6 @@ final class BackupRequests {
             }
             line.write(next);
         }
-        return Json.parseComplete(line.toByteArray(), type);
+        return Json.parseComplete(line.toByteArray(), type, VersionDescription::addDefaults);
     }
 }

@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.CopyMark;
@@ -36,6 +38,13 @@ record VersionDescription(
         String contentType,
         Map<String, String> metadata,
         List<CopyMark> copyOf) {
+
+    /** For a body that is a description or has one as its {@code version}. The tools of 0.3.0 send no {@code copy_of}. */
+    static void addDefaults(JsonNode body) {
+        if ((body.has("version") ? body.get("version") : body) instanceof ObjectNode version && version.has("etag")) {
+            version.putIfAbsent("copy_of", version.arrayNode());
+        }
+    }
 
     static VersionDescription of(ObjectVersion version) {
         return new VersionDescription(
