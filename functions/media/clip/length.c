@@ -96,10 +96,21 @@ int64_t measure_length_ms(container *file, int64_t start_us) {
   return ms_between(start_us == AV_NOPTS_VALUE ? first_us : start_us, end_us);
 }
 
+// FFmpeg sums an MP4 track's steps of decoding, which lack a pause that comes just before its last, reordered frames.
+static int64_t longest_possible_ms(container *file, int64_t start_us) {
+  if (container_is(file, "matroska")) return INT64_MAX;
+  edit_list edits = edit_list_read(file, file->track);
+  int64_t length = edits.count == 1 && !is_fragmented(file) ? edits.pieces->to - edits.pieces->from : 0;
+  free(edits.pieces);
+  return length > 0 ? ms_between(start_us, av_sat_add64(declared_start_us(file, file->track), in_us(file->track, length))) : 0;
+}
+
 int64_t checked_length_ms(container *file, int64_t start_us, int64_t declared_ms) {
-  if (!container_is(file, "matroska")) return declared_ms;
+  int64_t longest_ms = longest_possible_ms(file, start_us);
+  if (longest_ms - declared_ms <= USUAL_ERROR_OF_LENGTH_MS) return declared_ms;
   int64_t end_us = av_sat_add64(start_us, av_rescale(declared_ms, 1000, 1));
   container_seek(file, av_rescale_q(end_us, AV_TIME_BASE_Q, file->track->time_base));
   int64_t measured_ms = measure_length_ms(file, start_us);
+  measured_ms = FFMIN(measured_ms, longest_ms);
   return measured_ms - declared_ms > USUAL_ERROR_OF_LENGTH_MS ? measured_ms : declared_ms;
 }

@@ -21,5 +21,5 @@ int64_t declared_length_ms(container *file, int64_t start_us);
 // the selected track, and of the sound, which may outlast it. If `start_us` is AV_NOPTS_VALUE, it counts from that track's first frame.
 int64_t measure_length_ms(container *file, int64_t start_us);
 
-// No index backs the length in a Matroska header, which may be a recorder's guess. So this looks for packets beyond it.
+// The length in a Matroska header may be a recorder's guess, and an MP4's edit may outlast its track's. So this looks for packets beyond it.
 int64_t checked_length_ms(container *file, int64_t start_us, int64_t declared_ms);

@@ -136,7 +136,8 @@ static int64_t declared_ms(container *file, bool has_sound) {
   int64_t start_us = is_matroska && has_sound ? first_frame_us(file) : AV_NOPTS_VALUE;
   if (start_us == AV_NOPTS_VALUE) start_us = declared_start_us(file, file->track);
   int64_t length_ms = declared_length_ms(file, start_us);
-  if (!is_matroska || length_ms == 0) return length_ms;
+  if (length_ms == 0) return 0;
+  if (!is_matroska) return checked_length_ms(file, start_us, length_ms);
   int64_t last_us = av_rescale_q_rnd(latest_time_at_end(file), file->track->time_base, AV_TIME_BASE_Q, AV_ROUND_DOWN | AV_ROUND_PASS_MINMAX);
   return av_sat_sub64(last_us, start_us) / 1000 - length_ms > USUAL_ERROR_OF_LENGTH_MS ? checked_length_ms(file, start_us, length_ms) : length_ms;
 }

@@ -98,6 +98,20 @@ class OneTimelineTest extends NumberedClips {
         assertThat(probe("piece.mp4").path("duration_ms").asInt()).isEqualTo(4000);
     }
 
+    /** Reordering puts the rest into the frames' offsets, and leaves it out of the steps that FFmpeg sums. */
+    @Test
+    void aChangeAfterALongRestEndsAnMp4WithBFrames() {
+        bench.ffmpeg(NUMBERED + "-vf 'select=lt(n\\,25)+eq(n\\,99)' -fps_mode vfr -c:v libx264 -sc_threshold 0"
+                + " -pix_fmt yuv420p screen.mp4");
+
+        assertThat(probe("screen.mp4").path("duration_ms").asInt()).isEqualTo(4000);
+        assertThat(convert("screen.mp4").result().path("length_ms").asInt()).isEqualTo(4000);
+        new Player(bench).watch("screen.mp4");
+
+        assertThat(List.of("out.mp4", "whole.ts"))
+                .allSatisfy(movie -> assertThat(framesOf(movie)).contains(24).endsWith(99));
+    }
+
     private void recordWithAGuessOf(double lengthMs) {
         bench.ffmpeg(NUMBERED + "-c:v libvpx -g 30 whole.webm");
         bench.derive(
