@@ -11,3 +11,5 @@ It was left open by [5503](5503-done-left-old-metadata-and-tags.md). An uploader
 **Shown by** `CopyingTheRestTest.theSameBytesThatWerePutAgainInTheSameSecondBringTheirMetadata`.
 
 **Cost.** One more small request in each pass for each such copy.
+
+A shard's answer to a pass no longer has a copy's tags, since the pass opens the copy. The full suite found that `DisplacedObjectsTest` still expected them. It now expects no metadata at all.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
-import dev.driftwood.store.object.MetadataRules;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
@@ -144,7 +143,7 @@ class DisplacedObjectsTest extends OriginScenario {
     }
 
     @Test
-    void aPassIsToldOnlyTheTagsOfACopysMetadata() {
+    void aPassIsToldNoneOfACopysMetadata() {
         origin.put("cat", "meow");
         origin.tags.put("cat", "a=b");
         read("cat");
@@ -159,7 +158,7 @@ class DisplacedObjectsTest extends OriginScenario {
                         .among(BUCKET, List.of("cat"), id, deadline())
                         .values())
                 .map(Version::getUserMetadataMap)
-                .containsExactly(Map.of(MetadataRules.TAGS, "a=b"));
+                .containsExactly(Map.of());
     }
 
     private List<String> displaced() {
