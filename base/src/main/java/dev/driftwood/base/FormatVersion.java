@@ -81,6 +81,7 @@ public enum FormatVersion {
     V51("530e2755f894", "Workflows, fetches and secrets, origins of buckets, and one lock table"),
     V52("9e758f315db7", "Erasures, records in forwarded replies, and marks of traffic in handshakes"),
     V53("5dcd78f0b471", "No erasures, ages and inputs of workflows, passes over origins, and receipts in one entry"),
+    V54("ccdad412c304", "Findings of workflows, summaries of long rows, slow nodes and disks, and hedges by progress"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
