@@ -45,6 +45,7 @@ Files first took effect [one by one](../69-files-that-behave.md), and now go int
 - [1902](../1902-a-function-opens-a-rendition.md) A function opens a rendition
 - [1944](../1944-a-function-keeps-ten-versions.md) A function keeps ten versions in its own entry
 - [4132](../4132-a-fetch-is-an-effect.md) A fetch is an effect, and its function is accepted before it runs
+- [6602](../6602-the-engine-leaves-out-unseen-checks-for-nan.md) The native engine leaves out checks for NaN that nothing can notice
 
 ## Bugs
 
@@ -144,3 +145,4 @@ Files first took effect [one by one](../69-files-that-behave.md), and now go int
 - [5207](../5207-a-key-outlived-its-request.md) A rerun kept its `Idempotency-Key` with another body
 - [5211](../5211-a-view-after-an-empty-append.md) A view was lost if its object had been given an empty append
 - [5212](../5212-a-long-url-was-a-trap.md) A URL of 20,000 characters ended its function as `trap`
+- [6706](../6706-an-old-state-read-a-later-writers-bytes.md) A continuation of 0.3.0 read a later writer's bytes

@@ -56,6 +56,8 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [4050](../4050-a-workflow-lives-in-one-home.md) A workflow lives in one home, and a step is an invocation
 - [4051](../4051-what-a-checkpoint-and-a-sleeper-cost.md) What a checkpoint and a sleeping workflow cost
 - [5101](../5101-the-workflow-ledger-of-v51-is-frozen.md) The workflow ledger of V51 is kept as it was
+- [6103](../6103-what-is-left-of-the-waits-between-nodes.md) What is left of a call's waits, and of the node's CPU
+- [6104](../6104-a-fork-checks-its-tasks-side-by-side.md) A fork checks its tasks side by side
 
 ## Bugs
 
@@ -227,3 +229,4 @@ Triggers need no second protocol, since [the entry that accepts a call takes its
 - [5303](../5303-metadata-of-edited-objects-filled-the-heap.md) One call killed a node with the metadata of the objects that it edited
 - [5700](../5700-a-job-skipped-an-object-that-was-rolled-back.md) A job skipped an object that was rolled back
 - [5701](../5701-a-deleted-upload-failed-for-good.md) A deleted upload failed for good
+- [6700](../6700-a-slow-workflow-needs-no-bound.md) A slow workflow still replaced a newer output

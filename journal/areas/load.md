@@ -66,6 +66,17 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [4411](../4411-flood-churn-and-restart-on-32-cores.md) Flood, churn and restart on 32 cores
 - [5306](../5306-what-parked-calls-and-a-return-take.md) What parked calls and a returning node take
 - [5403](../5403-only-a-queue-is-overload.md) Only a queue is overload
+- [6000](../6000-the-main-job-at-full-size-before.md) The main job at full size, before the work on speed
+- [6001](../6001-twenty-four-machines-after-the-work-on-speed.md) 24 machines, after the work on speed
+- [6002](../6002-the-main-job-at-full-size-after.md) The main job at full size, after the work on speed
+- [6100](../6100-a-nodes-threads-go-before-its-guests.md) A node's threads go before its guests
+- [6200](../6200-nothing-waits-for-a-slow-machine.md) Nothing waits for a slow machine where a quick one would do
+- [6301](../6301-real-speed-sets-what-a-node-admits.md) A node's real speed sets what it admits
+- [6303](../6303-a-slow-gateway-asks-its-peers-first.md) A slow gateway asks its peers first
+- [6304](../6304-a-flood-of-all-functions-shut-out-the-commonest.md) A flood of all functions shut out the commonest
+- [6305](../6305-refusals-on-real-nodes.md) Refusals on real nodes
+- [6400](../6400-placement-asks-beside-the-look-up.md) Placement asks beside the look-up, and knows slow nodes
+- [6401](../6401-a-hedge-asks-how-far-the-call-is.md) A hedge asks how far the call is
 
 ## Bugs
 
@@ -120,3 +131,5 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [5401](../5401-calls-that-waited-for-a-slow-shard-got-others-refused.md) Calls that waited for a slow shard got others refused
 - [5402](../5402-what-was-left-of-one-refusals-pause.md) What was left of one refusal's pause
 - [5404](../5404-two-floods-outlasted-their-cause.md) Two kinds of flood outlasted their cause
+- [6300](../6300-a-passed-call-waited-for-a-handshake.md) A call that was passed on waited for a paused peer's handshake
+- [6302](../6302-a-lagging-thread-was-taken-for-a-queue.md) A lagging thread was taken for a queue

@@ -50,6 +50,11 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [3992](../3992-a-heics-bins-stay-one-at-a-time.md) A HEIC's bins stay one at a time
 - [3999](../3999-real-files-where-it-stands.md) Real files: what is met, and what stands in the way
 - [4080](../4080-convert-is-a-root-that-only-cleans-up.md) `convert` keeps its parts in objects, under a root that only cleans up
+- [6500](../6500-a-heic-in-fewer-instructions.md) A HEIC in fewer instructions
+- [6501](../6501-h264s-residuals-in-fewer-instructions.md) H.264's residuals in fewer instructions
+- [6600](../6600-a-jpegs-lanes-keep-values-in-groups.md) A JPEG's lanes keep their values in groups
+- [6601](../6601-the-jpeg-writer-transforms-in-sixteen-bits.md) The JPEG writer transforms in 16 bits
+- [6603](../6603-mp3-quantizes-every-line.md) MP3 quantizes every line, and Opus's filters take four samples at once
 
 ## Bugs
 
@@ -179,3 +184,8 @@ Two ideas avoid work altogether: [a photo is decoded once](../1903-a-photo-is-de
 - [5609](../5609-a-broadcast-that-widened-was-refused.md) A broadcast that widened was refused
 - [5610](../5610-a-png-came-from-the-lossy-intermediate.md) A PNG came from the lossy intermediate
 - [5611](../5611-extend-took-no-focus.md) `extend` took no focus
+- [6004](../6004-a-last-change-was-cut-off.md) A screen recording's last change was cut off
+- [6804](../6804-probe-believed-a-guessed-length.md) `probe` believed a guessed length
+- [6805](../6805-mpeg-4-could-not-change-its-size.md) MPEG-4 could not change its size
+- [6806](../6806-convert-carries-its-decoder.md) `convert` carries its decoder
+- [6807](../6807-parts-tell-each-other-of-parameter-sets.md) Parts tell each other of parameter sets

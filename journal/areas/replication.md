@@ -51,6 +51,8 @@ A cluster is [founded only on request](../1545-a-cluster-is-founded-only-on-requ
 - [3770](../3770-shards-split-by-size-and-load.md) Shards split by their size and their load
 - [3771](../3771-a-sweep-remembers-which-shards-have-answered.md) A sweep remembers which shards have answered
 - [3772](../3772-what-a-node-keeps-for-each-peer-and-shard.md) What a node keeps for each peer and each shard
+- [6101](../6101-rounds-are-shared-only-near-capacity.md) Rounds of witnesses are shared only near capacity
+- [6201](../6201-replicas-leave-a-slow-disk.md) Replicas leave a disk that stays slow
 
 ## Bugs
 
@@ -231,3 +233,5 @@ A cluster is [founded only on request](../1545-a-cluster-is-founded-only-on-requ
 - [5300](../5300-a-returning-node-ran-out-of-memory.md) A returning node ran out of memory while it caught up
 - [5301](../5301-replicas-filled-the-heap.md) Replicas filled the heap
 - [5302](../5302-a-slow-disk-took-a-node-past-its-memory.md) A slow disk took a node past its memory
+- [6800](../6800-a-leader-logged-commands-untried.md) A leader logged commands untried
+- [6802](../6802-status-counted-a-shard-without-a-leader.md) `status` counted a shard without a leader

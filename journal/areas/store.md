@@ -52,6 +52,8 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [4021](../4021-sparing-a-slow-disk-gained-nothing.md) Sparing a slow disk its reads and files gained nothing
 - [4100](../4100-a-bucket-follows-an-origin.md) A bucket follows an origin. How does a site move in without a pause? An origin answers for a key until that is written or deleted here, and the shard's log decides every race.
 - [4320](../4320-erasing-a-prefix.md) Erasing a prefix. How does a site show that a user's photos are gone? Each shard drops their rows, and an expiry in its state then has every replica purge its own files.
+- [6102](../6102-the-last-chunk-travels-with-the-seal.md) A file's last chunk travels with its seal
+- [6809](../6809-two-losses-that-stay.md) Two losses that stay. Can a revival merge copies, and can a backup hold whole commits? Neither was built, for these reasons.
 
 ## Bugs
 
@@ -131,3 +133,13 @@ Against mistakes there are [versions](../1822-versions-are-rows-beside-the-head.
 - [5526](../5526-a-late-send-of-a-restore-undid-a-delete.md) A late send of a restore undid a delete
 - [5702](../5702-an-append-ignored-the-extension.md) An append ignored the extension
 - [5703](../5703-a-commit-queued-keys-times-triggers.md) A commit queued its keys times their triggers
+- [6701](../6701-deleted-keys-came-back-after-a-removal.md) Deleted keys came back when a removed origin was followed again
+- [6702](../6702-a-restored-copy-missed-its-origins-overwrite.md) A restored copy missed its origin's overwrite
+- [6703](../6703-the-same-bytes-in-the-same-second.md) The same bytes, put again in the same second, kept their old metadata
+- [6704](../6704-undelete-was-silent-about-the-time-before-an-upgrade.md) `undelete` was silent about the time before deletes were kept
+- [6705](../6705-a-refused-upload-ended-other-buckets-deletes.md) A refused upload ended other buckets' kept deletes
+- [6707](../6707-a-late-send-of-a-restore-brought-a-function-back.md) A late send of a restore brought a function back
+- [6801](../6801-lost-metadata-blocked-its-key.md) Lost metadata blocked its key
+- [6803](../6803-only-an-operator-knows-a-disk.md) Only an operator knows a disk
+- [6808](../6808-a-copy-outlived-its-object.md) A copy outlived its object
+- [6810](../6810-following-again-deleted-a-finished-move.md) Following again deleted a finished move
