@@ -69,6 +69,7 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [6000](../6000-the-main-job-at-full-size-before.md) The main job at full size, before the work on speed
 - [6001](../6001-twenty-four-machines-after-the-work-on-speed.md) 24 machines, after the work on speed
 - [6002](../6002-the-main-job-at-full-size-after.md) The main job at full size, after the work on speed
+- [6003](../6003-one-machine-beside-the-last-release.md) One machine, beside 0.3.0
 - [6100](../6100-a-nodes-threads-go-before-its-guests.md) A node's threads go before its guests
 - [6200](../6200-nothing-waits-for-a-slow-machine.md) Nothing waits for a slow machine where a quick one would do
 - [6301](../6301-real-speed-sets-what-a-node-admits.md) A node's real speed sets what it admits
