@@ -132,5 +132,6 @@ Viral objects [broke at one key's leader](../50-a-viral-object-at-full-size.md),
 - [5401](../5401-calls-that-waited-for-a-slow-shard-got-others-refused.md) Calls that waited for a slow shard got others refused
 - [5402](../5402-what-was-left-of-one-refusals-pause.md) What was left of one refusal's pause
 - [5404](../5404-two-floods-outlasted-their-cause.md) Two kinds of flood outlasted their cause
+- [6005](../6005-a-late-word-excused-a-handshake.md) A late word excused a paused peer's handshake
 - [6300](../6300-a-passed-call-waited-for-a-handshake.md) A call that was passed on waited for a paused peer's handshake
 - [6302](../6302-a-lagging-thread-was-taken-for-a-queue.md) A lagging thread was taken for a queue

@@ -65,7 +65,7 @@ final class Peer {
 
     ClientConnection connection(TrafficClass lane, Rpc<?, ?> rpc, Deadline deadline) throws CallFailed.NotSent {
         try {
-            return dial(lane).resultFor(rpc).get(deadline.remainingNanos(), NANOSECONDS);
+            return awaitHandshake(dial(lane).resultFor(rpc), rpc, deadline);
         } catch (ExecutionException e) {
             throw unreachable(
                     e.getCause() == null ? e.getMessage() : e.getCause().getMessage());
@@ -74,6 +74,26 @@ final class Peer {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw unreachable("interrupted");
+        }
+    }
+
+    /** Any word from the peer settles what it owes. Only one that owes can turn late, so a call that ends then renews the debt. */
+    private ClientConnection awaitHandshake(
+            CompletableFuture<ClientConnection> result, Rpc<?, ?> rpc, Deadline deadline)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        while (rpc.endsWhenLate() && deadline.remaining().compareTo(PeerTable.TICK) > 0) {
+            try {
+                return result.get(PeerTable.TICK.toNanos(), NANOSECONDS);
+            } catch (TimeoutException _) {
+                expectHandshake();
+            }
+        }
+        return result.get(deadline.remainingNanos(), NANOSECONDS);
+    }
+
+    private void expectHandshake() {
+        if (route.node() != null) {
+            sockets.table().dialling(route.node());
         }
     }
 
@@ -160,9 +180,7 @@ final class Peer {
     private synchronized Dial dial(TrafficClass lane) {
         Dial dial = dials.get(lane);
         if (dial == null || dial.isSpent()) {
-            if (route.node() != null) {
-                sockets.table().dialling(route.node());
-            }
+            expectHandshake();
             CompletableFuture<ClientConnection> result = sockets.dial(route, lane, this);
             dial = new Dial(result, result.copy(), Deadline.after(Transport.REDIAL_PAUSE));
             dials.put(lane, dial);

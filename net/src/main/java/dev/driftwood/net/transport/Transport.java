@@ -103,6 +103,10 @@ public final class Transport implements AutoCloseable {
                 .register(metrics);
     }
 
+    PeerTable table() {
+        return table;
+    }
+
     public NodeId self() {
         return sockets.self().node();
     }

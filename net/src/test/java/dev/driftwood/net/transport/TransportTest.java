@@ -416,6 +416,25 @@ class TransportTest {
         }
     }
 
+    @Test
+    void evenIfThePeerWasHeardAfterTheDialBegan() throws Exception {
+        try (var link = new Relay(server.address())) {
+            directory.put(server.self(), link.address());
+            client.call(server.self(), ECHO, HELLO, soon());
+            link.stall();
+            var waiting = client.callAsync(
+                    server.self(), BULK_ECHO.endingWhenLate(), HELLO, Deadline.after(Duration.ofDays(1)));
+            await().pollInterval(Duration.ofMillis(5))
+                    .until(() -> client.stateOf(server.self()).silence().isPositive());
+
+            client.table().heard(server.self());
+
+            assertThatThrownBy(waiting::join)
+                    .hasCauseInstanceOf(CallFailed.NotSent.class)
+                    .hasMessageContaining("fallen silent");
+        }
+    }
+
     private double dialledByServer() {
         return serverMeters.get("driftwood.transport.connections").gauge().value();
     }
